@@ -28,6 +28,47 @@ tests:
           - exp_labels: { job: edkv, shard: "3", severity: page }
             exp_annotations: { summary: "Nobody serves shard 3" }
 
+  - name: a standby is not stopped, and only the leader's role counts
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_serving{job="edkv", instance="a0", shard="3"}', values: 1x20 }
+      - { series: 'edkv_shard_role{job="edkv", instance="a0", shard="3"}', values: 1x9 2x10 }
+      - { series: 'edkv_shard_serving{job="edkv", instance="b0", shard="3"}', values: 0x20 }
+      - { series: 'edkv_shard_role{job="edkv", instance="b0", shard="3"}', values: 2x20 }
+    alert_rule_test:
+      - { alertname: EdkvShardStopped, eval_time: 9m }
+      - alertname: EdkvShardStopped
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { job: edkv, shard: "3", severity: page }
+            exp_annotations: { summary: "Shard 3 takes no writes until an operator states the cluster's role" }
+
+  - name: a standby may lag for a moment, and not for minutes
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_standby_lag_seconds{job="edkv", instance="a0", shard="3"}', values: 0.06 45 0.06x7 60+60x10 }
+      - { series: 'edkv_shard_standby_lag_seconds{job="edkv", instance="b0", shard="3"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: EdkvStandbyLags, eval_time: 3m }
+      - alertname: EdkvStandbyLags
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { job: edkv, severity: page }
+            exp_annotations: { summary: "The standby is far behind, so the loss of its source's region would lose that much" }
+
+  - name: the archive may miss a few moments, and not many
+    interval: 1m
+    input_series:
+      - { series: 'edkv_archive_age_seconds{job="edkv", instance="a0"}', values: 5 65 125 5x6 65+60x10 }
+      - { series: 'edkv_archive_age_seconds{job="edkv", instance="b0"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: EdkvArchiveIsOld, eval_time: 8m }
+      - alertname: EdkvArchiveIsOld
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { job: edkv, severity: page }
+            exp_annotations: { summary: "The archive has no recent moment, so a restore would lose that much" }
+
   - name: one node that waits to join is no outage, but all are
     interval: 1m
     input_series:
@@ -94,6 +135,30 @@ tests:
         exp_alerts:
           - exp_labels: { job: edkv, shard: "3", severity: page }
             exp_annotations: { summary: "Writes to shard 3 keep meeting a full window" }
+
+  - name: slow puts count on a busy node, and durable writes have their own budget
+    interval: 1m
+    input_series:
+      - { series: 'edkv_command_latency_seconds_count{job="edkv", instance="a0", command="set", kind="put"}', values: 0+1000x40 }
+      - { series: 'edkv_command_latency_seconds_bucket{job="edkv", instance="a0", command="set", kind="put", le="0.001"}', values: 0+995x15 15825+900x24 }
+      - { series: 'edkv_command_latency_seconds_count{job="edkv", instance="b0", command="set", kind="put"}', values: 0+60x40 }
+      - { series: 'edkv_command_latency_seconds_bucket{job="edkv", instance="b0", command="set", kind="put", le="0.001"}', values: 0x40 }
+      - { series: 'edkv_command_latency_seconds_count{job="edkv", instance="a0", command="set", kind="durable"}', values: 0+1000x40 }
+      - { series: 'edkv_command_latency_seconds_bucket{job="edkv", instance="a0", command="set", kind="durable", le="0.001"}', values: 0x40 }
+      - { series: 'edkv_command_latency_seconds_bucket{job="edkv", instance="a0", command="set", kind="durable", le="0.02"}', values: 0+995x15 15825+900x24 }
+    alert_rule_test:
+      - { alertname: EdkvPutsSlow, eval_time: 15m }
+      - { alertname: EdkvDurableWritesSlow, eval_time: 15m }
+      - alertname: EdkvPutsSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "More than 1% of the puts on a0 take over 1 ms" }
+      - alertname: EdkvDurableWritesSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { job: edkv, severity: ticket }
+            exp_annotations: { summary: "More than 1% of durable writes take over 20 ms" }
 
   - name: half a percent of slow syncs is fine, and ten are not
     interval: 1m
@@ -230,6 +295,30 @@ tests:
         exp_alerts:
           - exp_labels: { job: edkv, instance: a0, severity: ticket }
             exp_annotations: { summary: "The wall clock of a0 differs from the other replicas' by 7200 s" }
+
+  - name: a node that stays aside, and one that is soon back
+    interval: 1m
+    input_series:
+      - { series: 'edkv_aside{job="edkv", instance="a0", cause="loss"}', values: 1x10 }
+      - { series: 'edkv_aside{job="edkv", instance="b0", cause="delay"}', values: 1 stale }
+    alert_rule_test:
+      - alertname: EdkvNodeAside
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, cause: loss, severity: ticket }
+            exp_annotations: { summary: "a0 is sick (loss), and other nodes lead its shards" }
+
+  - name: a returning node's users, until they are acknowledged
+    interval: 1m
+    input_series:
+      - { series: 'edkv_returned_user_lists{job="edkv", instance="c0"}', values: 0x1 1x4 0x4 }
+    alert_rule_test:
+      - alertname: EdkvUsersReturned
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: c0, severity: ticket }
+            exp_annotations: { summary: "c0 knew other users than a recovery went on with, so a revocation may be undone" }
+      - { alertname: EdkvUsersReturned, eval_time: 9m }
 
   - name: a process that stays over its budget, and one that drops a client
     interval: 1m

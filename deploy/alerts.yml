@@ -16,6 +16,28 @@ groups:
         annotations:
           summary: "Nobody serves shard {{ $labels.shard }}"
 
+      - alert: EdkvShardStopped
+        expr: max by (job, shard) (edkv_shard_role * edkv_shard_serving) == 2
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Shard {{ $labels.shard }} takes no writes until an operator states the cluster's role"
+
+      - alert: EdkvStandbyLags
+        expr: max by (job) (edkv_shard_standby_lag_seconds) > 30
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The standby is far behind, so the loss of its source's region would lose that much"
+
+      # Raise the limit with archive.every.
+      - alert: EdkvArchiveIsOld
+        expr: max by (job) (edkv_archive_age_seconds) > 60
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The archive has no recent moment, so a restore would lose that much"
+
       # A node that waits to join reports only edkv_ready.
       - alert: EdkvNoMemberRuns
         expr: count by (job) (edkv_ready) unless count by (job) (edkv_cluster_version)
@@ -56,6 +78,25 @@ groups:
         annotations:
           summary: "Writes to shard {{ $labels.shard }} keep meeting a full window"
 
+      # Each node by itself, since one slow node hides in a large cluster's share. A few puts a second prove nothing.
+      - alert: EdkvPutsSlow
+        expr: >
+          sum by (job, instance) (rate(edkv_command_latency_seconds_bucket{kind="put", le="0.001"}[5m]))
+          / (sum by (job, instance) (rate(edkv_command_latency_seconds_count{kind="put"}[5m])) > 10) < 0.99
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "More than 1% of the puts on {{ $labels.instance }} take over 1 ms"
+
+      - alert: EdkvDurableWritesSlow
+        expr: >
+          sum by (job) (rate(edkv_command_latency_seconds_bucket{kind="durable", command!="ed.sync", le="0.02"}[5m]))
+          / sum by (job) (rate(edkv_command_latency_seconds_count{kind="durable", command!="ed.sync"}[5m])) < 0.99
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "More than 1% of durable writes take over 20 ms"
+
       - alert: EdkvSyncsSlow
         expr: >
           sum by (job) (rate(edkv_sync_wait_seconds_bucket{le="0.02"}[5m]))
@@ -91,6 +132,19 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The wall clock of {{ $labels.instance }} has jumped {{ $value }} s ahead"
+
+      - alert: EdkvNodeAside
+        expr: max_over_time(edkv_aside[2m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is sick ({{ $labels.cause }}), and other nodes lead its shards"
+
+      - alert: EdkvUsersReturned
+        expr: edkv_returned_user_lists > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} knew other users than a recovery went on with, so a revocation may be undone"
 
       - alert: EdkvNodeRepaired
         expr: max by (job) (edkv_repair_dead_nodes) > 0

@@ -7,7 +7,7 @@
 name: edkv
 
 x-container: &container
-  image: edkv:0.1.0
+  image: edkv:0.2.0
   read_only: true
   cap_drop: [ALL]
   security_opt: ["no-new-privileges:true"]

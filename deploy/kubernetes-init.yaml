@@ -25,7 +25,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: init
-          image: edkv:0.1.0
+          image: edkv:0.2.0
           args: [init, --cluster=/etc/edkv/cluster.toml]
           env:
             - { name: EDKV_PASSWORD_FILE, value: /etc/secrets/admin-password }

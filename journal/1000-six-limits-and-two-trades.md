@@ -5,7 +5,7 @@
 Eight known issues could still lose a put or give a wrong answer. [Earlier readers](980-a-second-reading-after-the-features.md#limits) had found no fix. A fresh reader tried again, and found none either. Nothing here was built or measured.
 
 A fault counts as a *limit* if every design that keeps the other promises has it, although a design may move its bound. It counts as a *trade* if some design removes it at a price.
-The limits are now in [the promises](../docs/guide/promises.md#what-no-design-can-promise), with their arguments.
+The limits are now in [the promises](../docs/guide/promises.md#limits-of-the-fault-model), with their arguments.
 
 | Fault | New ideas, and why they fail | Verdict |
 |---|---|---|

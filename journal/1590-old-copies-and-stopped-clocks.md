@@ -59,7 +59,7 @@ If a witness did hear of the put but is down, the runs are again the same to eve
 
 ## What is open
 
-These cases have no such proof, and are [known issues](../docs/known-issues.md#old-disks-and-abandoned-machines):
+These cases have no such proof, and are [known issues](../docs/guide/promises.md#synced-puts-can-be-lost):
 
 - A witness that is connected hears of a flush up to a second late, and saves that up to 2 s later. To [wait for a witness after each flush](431-writing-off-an-absent-replica.md#the-options) would close that. We have not built it. [A later page](2005-witnesses-small-restores-and-pending-recoveries.md) has an attempt.
 - A restore that loses less than the allowance goes unnoticed. So does one beside a peer of `8d601802`, or beside a peer that has not been connected to the machine since either rebooted.

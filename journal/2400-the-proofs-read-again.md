@@ -2,7 +2,7 @@
 
 2027-01-09
 
-A limit stays under [What no design can promise](../docs/guide/promises.md#what-no-design-can-promise) only with a proof. That needs two runs that look the same to every node,
+A limit stays under [What no design can promise](../docs/guide/promises.md#limits-of-the-fault-model) only with a proof. That needs two runs that look the same to every node,
 where waiting or refusing in both would break another promise, or stop ordinary use for good. Readers who had written none of these arguments tried to refute them.
 
 | Argument | Verdict | Now |

@@ -49,7 +49,7 @@ All are listed again.
 
 ## The limits
 
-"Holds" means that we looked for a fix and found none. Those moved to [the promises](../docs/guide/promises.md#what-no-design-can-promise), with their arguments. The attempts below were reasoned, and none was built.
+"Holds" means that we looked for a fix and found none. Those moved to [the promises](../docs/guide/promises.md#limits-of-the-fault-model), with their arguments. The attempts below were reasoned, and none was built.
 
 | Limit | What we tried | Verdict |
 |---|---|---|

@@ -6,6 +6,8 @@ Pages are numbered in the order of their first commit, and a new page takes the 
 A page tells how things stood when it was written, and its figures are of that day's code and machine. For how things stand now, see
 [the documents](../README.md#read-on), and for figures to quote, [the performance page](../docs/operations/performance.md).
 
+The work of pages 2500 to 3250 came into this repository as three commits. The commits that those pages name are not in its history, apart from 0.1.0's and older ones. Nor is the code of the designs that they rejected.
+
 | If you want to know | Begin with |
 |---|---|
 | Whether to trust it | [Bugs found](006-bugs-found.md), then [Independent checks](023-independent-checks.md) |
@@ -102,6 +104,8 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - 957 [Reading a checkpoint once](957-reading-a-checkpoint-once.md): a start loads each while verifying it.
 - 722 [Only the leader cuts a feed](722-only-the-leader-cuts-a-feed.md): and only for a shortage that has cost writes.
 - 723 [Asking the hypervisor](723-asking-the-hypervisor.md): a mapped counter shows a restore, and nothing cheap shows a pause.
+- 2800 [Increments of checkpoints](2800-increments-of-checkpoints.md): a Bloom filter of changed keys, and why a short log and few writes pull apart.
+- 3002 [Loading a large sorted set](3002-loading-a-large-sorted-set.md): snapshots in the order of the scores, and a leaf at a time.
 
 ## Making it fast
 
@@ -327,6 +331,101 @@ These four are running records, and are long.
 - 2400 [The proofs, read again](2400-the-proofs-read-again.md)
 - 2401 [The 313 promises, checked at `37e5de72`](2401-each-promise-checked.md)
 - 2402 [The last checks of the round of fixes](2402-the-last-checks.md)
+- 2520 [A forwarded command runs once, and no pop is forwarded](2520-a-forwarded-command-runs-once.md)
+- 2521 [A recorded load, with clients that name libraries](2521-recorded-load-with-libraries.md)
+- 2620 [Users are never merged](2620-users-are-never-merged.md)
+- 2500 [One clock for each request](2500-one-clock-for-each-request.md)
+- 2501 [One decision, and refusals that only the client ends](2501-one-decision-and-no-guessed-retry.md)
+- 2540 [A mark states that its key is whole](2540-a-mark-states-its-key.md)
+- 2541 [No receipt waits for a relative](2541-no-receipt-waits-for-a-relative.md)
+- 2542 [Scans name their slots, and clients their release](2542-scans-name-their-slots-and-clients-their-release.md)
+- 2560 [An import writes to a standby](2560-an-import-writes-to-a-standby.md)
+- 2600 [Counting only the least time](2600-counting-only-the-least-time.md)
+- 2601 [Two faults of one machine's clocks](2601-two-faults-of-one-machines-clocks.md)
+- 2580 [Only a lack of progress costs a put](2580-only-a-lack-of-progress.md)
+- 2581 [A release names what was shown](2581-a-release-names-what-was-shown.md)
+- 2621 [Every revocation list counts](2621-every-list-counts.md)
+- 2622 [A backup without a manifest, again](2622-a-backup-without-a-manifest.md)
+- 2623 [Four small guards](2623-four-small-guards.md)
+- 2624 [A recipe never pops without a copy](2624-no-pop-without-a-copy.md)
+- 2625 [An overdraft for consumer groups](2625-an-overdraft-for-consumer-groups.md)
+- 2626 [A crowd of slow clients](2626-a-crowd-of-slow-clients.md)
+- 2640 [Seeds from the sources](2640-seeds-from-the-sources.md)
+- 2641 [Quick tests, and CI in stages](2641-quick-tests-and-stages.md)
+- 2660 [A second reading of users, certificates and CI](2660-a-second-reading-of-users-and-ci.md)
+- 2670 [A second reading of standbys and clocks](2670-a-second-reading-of-standbys-and-clocks.md)
+- 2690 [A second reading of releases and slowness](2690-a-second-reading-of-releases-and-slowness.md)
+- 2700 [The main job, recorded through the upgrade to 0.2.0](2700-the-main-job-through-the-upgrade.md)
+- 2701 [A second reading of the last fixes](2701-a-second-reading-of-the-last-fixes.md)
+- 2665 [A second reading of marks, scans and old clients](2665-a-second-reading-of-marks-and-scans.md)
+- 2675 [A second reading of forwarding](2675-a-second-reading-of-forwarding.md)
+- 2695 [A second reading of budgets and refusals](2695-a-second-reading-of-budgets-and-refusals.md)
+- 2680 [One way to copy a shard](2680-one-way-to-copy-a-shard.md)
+- 2710 [The formats of version 4](2710-the-formats-of-version-4.md)
+- 2712 [What ending the losses cost](2712-what-ending-the-losses-cost.md)
+- 2713 [A first run of CI's stages, on a crowded machine](2713-a-first-run-on-a-crowded-machine.md)
+- 2720 [A late job, a bare receipt, and a retry in pieces](2720-a-late-job-a-bare-receipt-and-a-retry-in-pieces.md)
+- 2716 [Handshakes on every core](2716-handshakes-on-every-core.md)
+- 2717 [A search begins small](2717-a-search-begins-small.md)
+- 2721 [Replica addresses, the slow log, and tests under load](2721-replica-addresses-the-slow-log-and-tests-under-load.md)
+- 2760 [A sick node steps aside](2760-a-sick-node-steps-aside.md)
+- 2761 [A check before every new leader](2761-a-check-before-every-new-leader.md)
+- 2762 [A second reading of stepping aside](2762-a-second-reading-of-stepping-aside.md)
+- 2740 [Fast clocks, postponed deadlines and a dead relative](2740-fast-clocks-and-postponed-deadlines.md)
+- 2780 [A link is a bundle of connections](2780-a-link-is-a-bundle-of-connections.md)
+- 2781 [A wire for the lab](2781-a-wire-for-the-lab.md)
+- 2820 [A second region](2820-a-second-region.md)
+- 2840 [Writes that are safe to repeat](2840-writes-that-are-safe-to-repeat.md)
+- 2890 [Catching up in a queue, and in steps](2890-catching-up-in-a-queue-and-in-steps.md)
+- 2910 [Following a Redis](2910-following-a-redis.md)
+- 2930 [A second reading of writes with ids](2930-a-second-reading-of-ids.md)
+- 2935 [A second reading of increments](2935-a-second-reading-of-increments.md)
+- 2860 [Each rule of flow control, switched off](2860-each-rule-of-flow-control-switched-off.md)
+- 2861 [One role for each core](2861-one-role-for-each-core.md)
+- 2965 [A second reading of deferred applying](2965-a-second-reading-of-deferred-applying.md)
+- 2940 [A second reading of bundles and the wire](2940-a-second-reading-of-bundles.md)
+- 2950 [A second reading of catching up](2950-a-second-reading-of-catching-up.md)
+- 2945 [A second reading of the standby](2945-a-second-reading-of-the-standby.md)
+- 2960 [A second reading of deadlines and handshakes](2960-a-second-reading-of-deadlines-and-handshakes.md)
+- 2955 [A second reading of following a Redis](2955-a-second-reading-of-following-a-redis.md)
+- 2980 [The work on failures and speed, measured together](2980-the-failure-work-measured.md)
+- 3120 [Go and Java on their own libraries](3120-go-and-java-on-their-own-libraries.md)
+- 3121 [One map for a crowd](3121-one-map-for-a-crowd.md)
+- 3020 [Where the time goes, on separate machines](3020-where-the-time-goes.md)
+- 3021 [Deputies and stragglers](3021-deputies-and-stragglers.md)
+- 3060 [Stepping aside lands](3060-stepping-aside-lands.md)
+- 3062 [A spare connection under BBR](3062-a-spare-connection.md)
+- 3140 [All of a request's time](3140-all-of-a-requests-time.md)
+- 3003 [A second reading of slow requests, the reserve and the maps](3003-a-second-reading-of-slow-requests-and-maps.md).
+- 3040 [A core for a heavy log, and no limit for a queue that drains](3040-a-core-for-a-heavy-log.md)
+- 3041 [Only one shard heard of the check](3041-one-shard-heard-of-the-check.md)
+- 3042 [Where the million's time goes, and what stands in the way](3042-where-the-million-goes.md)
+- 3080 [Durability remote](3080-durability-remote.md)
+- 3141 [Following the leaders](3141-following-the-leaders.md)
+- 3160 [A reserve of memory for durable keys](3160-a-reserve-for-durable-keys.md)
+- 3161 [Two sound disks of three](3161-two-sound-disks.md)
+- 3220 [A second reading of reboots during an outage](3220-a-second-reading-of-reboots.md)
+- 3081 [A planned switchover](3081-a-planned-switchover.md)
+- 3100 [The archive](3100-the-archive.md)
+- 3200 [A second reading of stepping aside, once landed](3200-a-second-reading-of-stepping-aside-once-landed.md)
+- 3210 [A second reading of durability remote](3210-a-second-reading-of-durability-remote.md)
+- 3240 [A second reading of five changes for speed](3240-a-second-reading-of-five-changes-for-speed.md)
+- 3230 [A second reading of the archive](3230-a-second-reading-of-the-archive.md)
+- 3250 [Longer runs](3250-longer-runs.md)
+- 3340 [The record of 0.2.0](3340-the-record-of-0.2.0.md)
+- 3322 [Looking for tests that fail by chance](3322-looking-for-tests-that-fail-by-chance.md)
+- 3350 [Old cases, the upgrade, and a newcomer](3350-old-cases-the-upgrade-and-a-newcomer.md)
+- 3360 [Three figures that were worse than 0.1.0](3360-three-figures-that-were-worse.md)
+- 3380 [Ids under durability remote](3380-ids-under-durability-remote.md)
+- 3384 [Two bugs that stay open, and tests for three others](3384-what-stays-open.md)
+- 3400 [Lost packets among few](3400-lost-packets-among-few.md)
+- 3401 [Link checks of a node that leaves](3401-link-checks-of-a-node-that-leaves.md)
+- 3420 [Views of a replica, and fewer circles](3420-views-and-circles.md)
+- 3430 [A second reading of the last fixes](3430-a-second-reading-of-the-last-fixes.md)
+- 3435 [A second reading of losses, turns and checks](3435-a-second-reading-of-losses-turns-and-checks.md)
+- 3440 [The final build, checked again](3440-the-final-build-checked.md)
+- 3445 [The old cases and the walls, on 0.2.0](3445-the-walls-on-0.2.0.md)
+- 3450 [The remaining targets, measured](3450-the-remaining-targets-measured.md)
 
 ## Bugs
 

@@ -35,7 +35,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: edkv
-          image: edkv:0.1.0
+          image: edkv:0.2.0
           args:
             - serve
             - --cluster=/etc/edkv/cluster.toml

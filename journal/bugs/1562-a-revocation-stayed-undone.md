@@ -1,5 +1,7 @@
 # A revocation stayed undone after its node had returned
 
+**Superseded** by [2620](../2620-users-are-never-merged.md): users are no longer merged.
+
 **Found by** a review of the documented limits.
 
 **How it showed.** A recovery undid a revocation and a change of `durable_keys`. The node that knew of both returned, and forgot them as it joined.

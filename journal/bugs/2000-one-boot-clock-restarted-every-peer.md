@@ -6,7 +6,7 @@
 
 **The cause.** Two clocks cannot show which of them has moved, and each node believed any one peer.
 
-**Not fixed.** `a_peer_whose_boot_clock_jumps_ahead_stops_nobody` is expected to fail.
+**Not fixed.** `a_peer_whose_boot_clock_jumps_ahead_stops_nobody` was expected to fail, until [a later fix](../2601-two-faults-of-one-machines-clocks.md).
 
 ## An attempt that failed
 

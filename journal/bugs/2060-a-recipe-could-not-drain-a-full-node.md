@@ -1,5 +1,7 @@
 # A recipe could not drain a full node
 
+**Superseded** by [2624](../2624-no-pop-without-a-copy.md): a recipe no longer pops without a copy.
+
 2027-01-09
 
 Found by independent testing of stock libraries. No release had this bug.

@@ -17,7 +17,7 @@ That alone still failed on real nodes. After a sleep, the follower's first repor
 
 Until the leader hears a follower, it knows nothing of its pause, and counts lifetimes from its own clock. The first reports that it reads may be as old as the pause, and show only a part of it.
 On real nodes, writes that raced with the resume still lost 7 to 8 s of a pause of 8 s, in three runs of four. That is the window in which [its gets can be stale](../1590-old-copies-and-stopped-clocks.md). Only a round trip before each such write could close it.
-`a_leader_that_was_paused_with_its_clocks_shortens_no_life_before_it_hears_a_follower` is expected to fail.
+`a_leader_that_was_paused_with_its_clocks_shortens_no_life_before_it_hears_a_follower` was expected to fail, until [a later fix](../2601-two-faults-of-one-machines-clocks.md).
 
 A later run lost time in 4 tries of 12. Two of those were short by the whole pause, so no rule about reports can close the window.
 `8d601802` seemed immune, but it reads its boot clock past the preloaded library, so that clock never stopped. That comparison shows no regression.

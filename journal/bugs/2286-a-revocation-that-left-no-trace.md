@@ -1,5 +1,7 @@
 # A revocation that left no trace
 
+**Superseded** by [2620](../2620-users-are-never-merged.md): users are no longer merged.
+
 **Found by** a review of the known issues.
 
 **How it showed.** `8d601802` revoked a password that `ACL SETUSER` had given to `admin`. A recovery undid that, and the operator changed another user. When the node that knew of the revocation was brought in, the password stayed valid.

@@ -1,5 +1,7 @@
 # A stopped recovery lost a revocation
 
+**Superseded** by [2620](../2620-users-are-never-merged.md): users are no longer merged.
+
 **Found by** a review of the known issues.
 
 **How it showed.** Only a node of an earlier cluster knew of a revocation. `edkv recover` brought that node in while the meta group had no quorum, and then stopped. No node knew of the revocation any more.

@@ -1,5 +1,7 @@
 # A deleted user returned
 
+**Superseded** by [2620](../2620-users-are-never-merged.md): users are no longer merged.
+
 **Found by** independent testing of recoveries, with five replicas.
 
 **How it showed.** A recovery went on from a node that had missed both the making and the deletion of a user. A node that knew only of the making returned, and the cluster took the user. A node that knew of the deletion returned later, and the user stayed. So did a password that had been replaced.

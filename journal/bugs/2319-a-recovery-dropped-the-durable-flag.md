@@ -1,5 +1,7 @@
 # A recovery dropped the durable flag
 
+**Superseded** by [2620](../2620-users-are-never-merged.md): users are no longer merged.
+
 **Found by** a review of [the fix for a stopped recovery](2303-a-stopped-recovery-lost-a-revocation.md).
 
 **How it showed.** Only a returning node knew that `default` was `durable`, and of a new user. `edkv recover` moved that node, and then stopped. Its repeat exited with 0, without the flag and the user, and switched off a user whose password had changed. The flag of a rival recovery is lost too.

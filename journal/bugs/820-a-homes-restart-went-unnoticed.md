@@ -4,7 +4,7 @@
 Thirty seconds after its restart, the cluster was healthy, but only 2 of 48 shards were led from home. No answer was wrong.
 
 **The cause.** A handover counts as failed unless the home keeps the lead for 25 leases, and each failure doubles the wait: here 1, 2, 4, 8, 16 and 32 s.
-That is [a known issue](../../docs/known-issues.md#many-changes-of-leader-or-many-nodes), whose cure is to restart the home. But the leader knew a restart only by `Phase::Starting`,
+That is [a known issue](../../docs/known-issues.md#shards-that-stay-away-from-their-home), whose cure is to restart the home. But the leader knew a restart only by `Phase::Starting`,
 which ends a lease after the replica is loaded. This node took 0.44 s to start, so most of its replicas never reported that phase. The larger the node, the less likely the cure was to work.
 
 **A wrong guess** was that sleeping leaders had missed the home's return. Two of the shards that stayed away were busy.

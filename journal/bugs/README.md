@@ -180,6 +180,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2251 [A rebooted peer forgot the clocks](2251-a-rebooted-peer-forgot-the-clocks.md)
 - 2287 [A backup passed for an older one](2287-a-backup-passed-for-an-older-one.md)
 - 2325 [An old copy of a lone replica led](2325-an-old-copy-of-a-lone-replica-led.md)
+- 3061 [A leader served on after its proof against a jump had lapsed](3061-a-lapsed-proof-kept-keys-too-long.md)
+- 3381 [A scan listed a discarded key](3381-a-scan-listed-a-discarded-key.md)
 
 ## Hangs, and shards that stopped
 
@@ -270,6 +272,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2324 [A pause passed for a step of the clock](2324-a-pause-passed-for-a-step-of-the-clock.md)
 - 2370 [A limit on the drain stopped splits beside a slow disk](2370-a-limit-on-the-drain-stopped-splits.md)
 - 2341 [A stop left an unsettled term unreleased](2341-a-stop-left-an-unsettled-term-unreleased.md)
+- 3382 [A thread took the signal with it](3382-a-thread-took-the-signal-with-it.md)
+- 3383 [A reboot waited for nobody](3383-a-reboot-waited-for-nobody.md)
 
 ## The clients and the import
 
@@ -530,6 +534,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1740 [A full node refused every pop from a sorted set of 17,476 members](1740-a-full-node-refused-pops.md)
 - 1741 [Connections within their limits ended a node that had many peers](1741-connections-took-the-last-descriptor.md)
 - 1742 [A node that started again found its piped password gone](1742-a-restart-found-its-pipe-empty.md)
+- 2711 [A node that started again found its port held by its own watchdog](2711-a-restart-met-a-half-started-watchdog.md)
 - 1743 [`edkv status` said healthy although a node could not restart](1743-status-ignored-unusable-certificate-files.md)
 - 1744 [`edkv node add` succeeded for a node that never started](1744-a-node-that-never-ran-was-added.md)
 - 1745 [An empty node exited on a full disk](1745-an-empty-node-exited-on-a-full-disk.md)
@@ -546,6 +551,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2311 [More refusals passed for an outage](2311-more-refusals-passed-for-an-outage.md)
 - 2312 [A late alert for a cut](2312-a-late-alert-for-a-cut.md)
 - 2313 [A signal just before a restart](2313-a-signal-just-before-a-restart.md)
+- 2970 [Heartbeats that were queued ahead of an entry cost a put](2970-queued-heartbeats-cost-a-put.md)
 
 ## Limits, and whether they can be lifted
 
@@ -616,3 +622,21 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1715 [A second reading of eased checks](1715-a-second-reading-of-eased-checks.md)
 - 1891 [A healed link of the lab delivered a dead node's bytes](1891-a-healed-link-delivered-a-dead-nodes-bytes.md)
 - 2212 [A limit on doubt was raised](2212-a-limit-on-doubt-was-raised.md)
+- 2715 [Torture compared the epochs of two shards](2715-torture-compared-two-shards-epochs.md)
+- 2971 [A repeat gave a later receipt than its write's](2971-a-repeat-gave-a-later-receipt.md)
+- 2972 [A test of stranded memory counted the program's code](2972-a-test-counted-the-programs-code.md)
+- 3000 [A test assumed that a key had been swept](3000-a-test-assumed-that-a-key-had-been-swept.md)
+- 3001 [Four loose ends of standbys and repeats](3001-four-loose-ends-of-standbys-and-repeats.md)
+- 3004 [A crawling leader took a second tail](3004-a-crawling-leader-took-a-second-tail.md)
+- 3005 [Busy shards took all the memory for windows](3005-busy-shards-took-all-the-memory-for-windows.md)
+- 3006 [A large hash was refused while it fitted](3006-a-large-hash-was-refused-while-it-fitted.md): explained in 3300.
+- 3300 [What the garbage thread freed was not reused](3300-what-the-garbage-thread-freed-was-not-reused.md)
+- 3301 [Small huge pages came unasked](3301-small-huge-pages-came-unasked.md)
+- 3302 [Connections kept their share beside fragmentation](3302-connections-kept-their-share-beside-fragmentation.md)
+- 3303 [A forgotten shard's number was given out again](3303-a-forgotten-shards-number-was-given-out-again.md): open.
+- 3320 [An idle node kept its checkpoints' buffer](3320-an-idle-node-kept-its-checkpoints-buffer.md)
+- 3321 [A tiny node counted its own code against its keys](3321-a-tiny-node-counted-its-code-against-its-keys.md)
+- 3006 [A large hash was refused while it fitted](3006-a-large-hash-was-refused-while-it-fitted.md): not explained.
+- 3351 [An empty standby was promoted while its import attached](3351-an-empty-standby-was-promoted-while-its-import-attached.md)
+- 3402 [Turns at the memory went unused](3402-turns-at-the-memory-went-unused.md)
+- 3460 [A check was smaller than the message that blocked the link](3460-a-check-was-smaller-than-what-blocked-the-link.md): open.

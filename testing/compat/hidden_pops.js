@@ -1,4 +1,4 @@
-// The recipes for ioredis and node-redis take no job in a pipeline, a transaction or a script. See e2e/synced_pops.rs.
+// The recipes for ioredis and node-redis take no job in a pipeline, a transaction or a script. See e2e/libraries/synced_pops.rs.
 
 const [library, address] = process.argv.slice(2);
 const { connect, durably } = await import(`./recipes/${library}.js`);

@@ -1,4 +1,4 @@
-"""The recipe for redis-py takes no job in a pipeline, a transaction or a script. See e2e/synced_pops.rs."""
+"""The recipe for redis-py takes no job in a pipeline, a transaction or a script. See e2e/libraries/synced_pops.rs."""
 
 import sys
 from functools import partial

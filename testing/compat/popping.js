@@ -1,4 +1,4 @@
-// A worker that pops with the recipe for ioredis or node-redis, and prints each job. See crates/edkv/tests/e2e/synced_pops.rs.
+// A worker that pops with the recipe for ioredis or node-redis, and prints each job. See crates/edkv/tests/e2e/libraries/synced_pops.rs.
 
 import { setTimeout as sleep } from "node:timers/promises";
 

@@ -1,4 +1,4 @@
-// Lets a test drive ioredis or node-redis. crates/edkv/tests/e2e/libraries.rs describes the requests and the answers.
+// Lets a test drive ioredis or node-redis. crates/edkv/tests/e2e/libraries/recipes.rs describes the requests and the answers.
 
 import { createInterface } from "node:readline";
 import { Cluster } from "ioredis";

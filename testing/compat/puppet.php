@@ -1,6 +1,6 @@
 <?php
 // Lets a test drive phpredis: each line names a method, `swap` or `hurry`, and its arguments.
-// See crates/edkv/tests/e2e/libraries.rs.
+// See crates/edkv/tests/e2e/libraries/recipes.rs.
 
 require __DIR__ . "/recipes/phpredis.php";
 

@@ -72,7 +72,7 @@ class Consumer:
     async def _begin(self, shard: load.Shard) -> bool:
         if self._streams.get(shard.number) in self.open:
             return True
-        replies = await self._owner.ask(shard, self._client, [(b"ED.FEED", shard.tag + SHARED)], 0.25)
+        replies = await self._owner.ask(shard, self._client, [(b"ED.FEED", shard.tag + SHARED, *shard.extent)], 0.25)
         if not replies or isinstance(replies[0], str):
             return False
         self._streams[shard.number], end = replies[0]

@@ -289,7 +289,7 @@ class Cluster:
     def write(self, *words):
         """Makes a write that the scenario relies on, and waits until it is durable. Returns a receipt."""
         for _ in range(3):
-            mark, reply = self.call("ED.MARK", words[1]), self.call(*words)
+            mark, reply = self.call("ED.MARK", words[1], "WHOLE"), self.call(*words)
             expect(not refused(reply), f"{words[0]}: {reply}")
             if not refused(receipt := self.call("ED.SYNC", words[1], mark)):
                 return receipt

@@ -52,17 +52,21 @@ def scanning(lab: Any, every_shard: bool = False) -> Iterator[None]:
         left = {load.slot_of(key.removesuffix("sentinel").encode()): key for key in keys}
         with contextlib.closing(harness.Router(lab, 1)) as router:
             while left:
-                key, cursor = next(iter(left.values())), None
-                while cursor != "0":
-                    reply = router.call("ED.SCAN", key, cursor or 0, "MATCH", "*sentinel", "COUNT", 1000, patience=1)
-                    if harness.refused(reply) and not harness.refused(reply, "SPLIT"):
-                        return
-                    cursor, more = (None, []) if harness.refused(reply) else reply
-                    found.update(more)
-                    time.sleep(0.005)
+                key = next(iter(left.values()))
                 if harness.refused(slots := router.call("ED.SLOTS", key, patience=1)):
                     return
-                left = {slot: key for slot, key in left.items() if not slots[1] <= slot <= slots[2]}
+                cursor, options = None, ["SLOTS", f"{slots[1]}-{slots[2]}", "MATCH", "*sentinel", "COUNT", 1000]
+                while cursor != "0":
+                    reply = router.call("ED.SCAN", key, cursor or 0, *options, patience=1)
+                    if harness.refused(reply, "SPLIT"):
+                        break
+                    if harness.refused(reply):
+                        return
+                    cursor, more = reply
+                    found.update(more)
+                    time.sleep(0.005)
+                else:
+                    left = {slot: key for slot, key in left.items() if not slots[1] <= slot <= slots[2]}
         lab.note("scan", promise="V4", since=since, missed=sorted(set(keys) - found))
 
     with harness.repeating(scan, scan, *[visit, visit] * every_shard):

@@ -143,7 +143,7 @@ class StockLoad(load.Load):
             await puppet.end()
 
     async def _bill(self, puppet: Puppet, shard: load.Shard, key: str, is_pipelined: bool) -> None:
-        if RECEIPT.fullmatch(mark := await puppet.ask("ED.MARK", key)):
+        if RECEIPT.fullmatch(mark := await puppet.ask("ED.MARK", key, "WHOLE")):
             await (puppet.ask("burst", key, PIPELINE, 1) if is_pipelined else puppet.ask("set", key, PIPELINE))
             if RECEIPT.fullmatch(await puppet.ask("ED.SYNC", key, mark)):
                 self._synced[shard.number].append((puppet.library.name, key))

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 
 use crate::shell::{Run, cargo, command};
 use crate::tiers::{self, Demand, Job, Selection, Tier};
@@ -13,11 +14,38 @@ use crate::{compat, dist, lint, mutants, promises};
 pub(crate) type Step = (&'static str, fn() -> Result<()>);
 
 const BUILDS: &[Step] = &[
-    ("build the tests", || cargo("test --locked --no-run").run()),
-    ("build the release", || dist::build_binary().map(drop)),
-    ("build the mutants", || mutants::build_with_hooks("edkv-sim").map(drop)),
+    ("build the tests", || cargo(tiers::BUILD_ALL).check()),
     ("install other programs", || compat::prepare().map(drop)),
 ];
+
+/// What follows `cargo test`, in order.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum Stage {
+    /// The end-to-end tests
+    E2e,
+    /// The slow end-to-end tests, and those that need other programs
+    SlowE2e,
+    /// The short form of torture
+    Torture,
+    /// The promises, beside the slow tests of the store and the client
+    Promises,
+    /// The simulator, Raft's searches and the mutants, beside the files of a release
+    Simulator,
+}
+
+impl Stage {
+    /// The stage of a job from [`LATER_TIERS`].
+    fn of(job: &Job) -> Self {
+        match job.demand() {
+            Demand::QuietMachine if job.is_torture() => Self::Torture,
+            Demand::QuietMachine => Self::SlowE2e,
+            Demand::FewCores => Self::Promises,
+            Demand::FewSpareCores | Demand::SpareCores => Self::Simulator,
+        }
+    }
+}
+
+const LATER_TIERS: &[Tier] = &[Tier::Slow, Tier::Torture, Tier::Compat];
 
 /// A step, or one test program's part of the tiers.
 #[derive(Clone, Copy)]
@@ -34,23 +62,29 @@ struct Outcome<'a> {
     result: Result<()>,
 }
 
-/// Runs the lints, and makes every program that the tests need.
+/// The first stage: runs the lints, builds the tests and installs what they need.
 pub(crate) fn prepare() -> Result<()> {
     side_by_side(&[BUILDS, lint::STEPS].concat())
 }
 
-/// Runs every tier but `cargo test`. A failure does not stop the later steps.
-pub(crate) fn run() -> Result<()> {
-    let jobs = tiers::jobs(&[Tier::Slow, Tier::Torture, Tier::Compat], &Selection::default())?;
-    let with = |demand| jobs.iter().filter(move |job| job.demand() == demand).map(Work::Tests);
-    let last = [Work::Step(("dist", dist::run)), Work::Patient(("mutants", || mutants::run(&Default::default())))];
+/// Runs `stages`, or all of them if there are none. A failure does not stop the later steps.
+pub(crate) fn run(stages: &[Stage]) -> Result<()> {
+    let is_wanted = |stage| stages.is_empty() || stages.contains(&stage);
+    let jobs = tiers::jobs(LATER_TIERS, &Selection::default())?;
+    let mut jobs: Vec<_> = jobs.iter().filter(|job| is_wanted(Stage::of(job))).collect();
+    jobs.sort_by_key(|job| Stage::of(job) as u8);
+    let with = |demand| jobs.iter().filter(move |job| job.demand() == demand).map(|job| Work::Tests(job));
+    let step = |stage, work| is_wanted(stage).then_some(work);
+    let e2e = step(Stage::E2e, Work::Step(("e2e", || tiers::run(&[Tier::E2e], &Selection::default()))));
+    let promises = step(Stage::Promises, Work::Step(("promises", promises::run_in_ci)));
+    let dist = step(Stage::Simulator, Work::Step(("dist", dist::run)));
+    let mutants = step(Stage::Simulator, Work::Patient(("mutants", || mutants::run(&Default::default()))));
 
-    let mut outcomes: Vec<_> = with(Demand::QuietMachine).map(take).collect();
+    let mut outcomes: Vec<_> = e2e.into_iter().chain(with(Demand::QuietMachine)).map(take).collect();
     thread::scope(|scope| {
         let searches = scope.spawn(|| take_all_at_once(with(Demand::FewSpareCores)));
-        let promises = Work::Step(("promises", promises::run_in_ci));
-        outcomes.extend(take_all_at_once(with(Demand::FewCores).chain([promises])));
-        outcomes.extend(take_all_at_once(with(Demand::SpareCores).chain(last)));
+        outcomes.extend(take_all_at_once(with(Demand::FewCores).chain(promises)));
+        outcomes.extend(take_all_at_once(with(Demand::SpareCores).chain(dist).chain(mutants)));
         outcomes.extend(searches.join().expect("a step panicked"));
     });
     summarize(&outcomes)
@@ -98,7 +132,8 @@ fn summarize(outcomes: &[Outcome]) -> Result<()> {
             Err(error) => eprintln!("FAILED  {name}, in {} s: {error:#}", took.as_secs()),
         }
     }
-    ensure!(outcomes.iter().all(|outcome| outcome.result.is_ok()), "a step failed");
+    let failed: Vec<_> = outcomes.iter().filter(|it| it.result.is_err()).map(|it| it.name).collect();
+    ensure!(failed.is_empty(), "these steps failed: {}", failed.join(", "));
     Ok(())
 }
 

@@ -1,5 +1,5 @@
 //! What the tests of the `compat` tier need: Debian packages, and in `testing/compat/` a Python environment, a Node.js
-//! with its libraries, and Redis's own tests. The tests just run `python3`, `node` or `promtool`.
+//! with its libraries, Redis's own tests, and MinIO. The tests just run `python3`, `node` or `promtool`.
 //!
 //! To add a need, add a row to [`PACKAGES`], or a line to `requirements.txt` or `package.json` in `testing/compat/`.
 
@@ -17,6 +17,7 @@ const PACKAGES: &[Package] = &[
     tools::REDIS_CLI,
     tools::REDIS_SERVER,
     Package { name: "curl", probe: "curl --version" },
+    Package { name: "haproxy", probe: "test -x /usr/sbin/haproxy" },
     Package { name: "iproute2", probe: "ip -V" },
     Package { name: "npm", probe: "npm --version" },
     Package { name: "openssl", probe: "openssl version" },
@@ -29,6 +30,8 @@ const PACKAGES: &[Package] = &[
 
 /// The version in Debian 12.
 const REDIS_VERSION: &str = "7.0.15";
+/// conda-forge's name for the release.
+const MINIO_VERSION: &str = "2025.01.20.14.49.07";
 
 pub(crate) type Environment = Vec<(&'static str, OsString)>;
 
@@ -51,13 +54,30 @@ pub(crate) fn prepare() -> Result<Environment> {
             .with_context(|| format!("unpack the source of Redis {REDIS_VERSION} yourself, and set REDIS_SOURCE"))?,
     };
 
+    let minio = dir.join(".minio");
+    install_minio(&minio)?;
+
     let inherited = env::var_os("PATH").unwrap_or_default();
-    let path = [python, modules.join(".bin"), valkey.trim().into()].into_iter().chain(env::split_paths(&inherited));
+    let path = [python, modules.join(".bin"), valkey.trim().into(), minio.join("bin")]
+        .into_iter()
+        .chain(env::split_paths(&inherited));
     Ok(vec![
         ("PATH", env::join_paths(path)?),
         ("PYTHONPATH", root().join("clients/python/src").into()),
         ("REDIS_SOURCE", redis_source.into()),
     ])
+}
+
+/// Installs the S3 server from conda-forge. With neither `minio` nor `micromamba` on the path, its test is skipped.
+fn install_minio(prefix: &Path) -> Result<()> {
+    let runs = |line| command(line).output().is_ok_and(|it| it.status.success());
+    if prefix.join("bin/minio").exists() || runs("minio --version") || !runs("micromamba --version") {
+        return Ok(());
+    }
+    command("micromamba create --yes --quiet --override-channels --channel conda-forge --prefix")
+        .arg(prefix)
+        .arg(format!("minio-server={MINIO_VERSION}"))
+        .run()
 }
 
 /// Fetches Debian's source package from the mirrors that apt uses. That needs no root, and writes only to `cache`.

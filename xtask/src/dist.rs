@@ -69,10 +69,10 @@ pub(crate) fn run() -> Result<()> {
 }
 
 /// The binary is static, so that it runs on any Linux and in an empty image. It has no `dev`, `bench` or `torture`.
-pub(crate) fn build_binary() -> Result<PathBuf> {
+fn build_binary() -> Result<PathBuf> {
     let target = format!("{ARCH}-unknown-linux-gnu");
     let mut build = cargo(&format!("build --locked --release -p edkv --no-default-features --target {target}"));
-    build.env("CARGO_ENCODED_RUSTFLAGS", "-Ctarget-feature=+crt-static").run()?;
+    build.env("CARGO_ENCODED_RUSTFLAGS", "-Ctarget-feature=+crt-static").check()?;
     Ok(target_dir().join(target).join("release/edkv"))
 }
 

@@ -22,9 +22,9 @@ fn check_rust() -> Result<()> {
     if !(cargo("fmt --version").succeeds() && cargo("clippy --version").succeeds()) {
         command("rustup component add rustfmt clippy").run()?;
     }
-    cargo("fmt --all --check").run()?;
-    checker("clippy --locked --workspace --all-targets -- -D warnings").run()?;
-    checker("doc --locked --workspace --no-deps").env("RUSTDOCFLAGS", "-D warnings").run()?;
+    cargo("fmt --all --check").check()?;
+    checker("clippy --locked --workspace --all-targets -- -D warnings").check()?;
+    checker("doc --locked --workspace --no-deps").env("RUSTDOCFLAGS", "-D warnings").check()?;
     check_server_alone()
 }
 
@@ -36,22 +36,25 @@ fn checker(args: &str) -> Command {
 
 fn check_dependencies() -> Result<()> {
     tools::install_subcommand("deny", "0.22")?;
-    cargo("deny --locked check licenses bans sources").run()
+    cargo("deny --locked check licenses bans sources").check()
 }
 
 fn check_fuzzers() -> Result<()> {
     prepare_fuzzers()?;
-    cargo("fmt --check --manifest-path testing/fuzz/Cargo.toml").run()?;
-    cargo("clippy --manifest-path testing/fuzz/Cargo.toml -- -D warnings").run()
+    cargo("fmt --check --manifest-path testing/fuzz/Cargo.toml").check()?;
+    cargo("clippy --manifest-path testing/fuzz/Cargo.toml -- -D warnings").check()
 }
 
-/// Without its default features, `edkv` builds, and from nothing in `testing/`.
+/// Without its default features, `edkv` builds, from nothing in `testing/` and with no crate's `test-hooks`.
 fn check_server_alone() -> Result<()> {
-    checker("clippy --locked -p edkv --no-default-features -- -D warnings").run()?;
+    checker("clippy --locked -p edkv --no-default-features -- -D warnings").check()?;
     let tree = cargo("tree --locked -p edkv --no-default-features --edges no-dev").read()?;
     let testing = format!("({}/", root().join("testing").display());
     let used: Vec<_> = tree.lines().filter(|line| line.contains(&testing)).collect();
     ensure!(used.is_empty(), "edkv depends on test code even with --no-default-features: {used:#?}");
+    let features = cargo("tree --locked -p edkv --no-default-features --edges no-dev --format {p}:{f}").read()?;
+    let hooked: Vec<_> = features.lines().filter(|line| line.contains("test-hooks")).collect();
+    ensure!(hooked.is_empty(), "a release would hold the hooks of tests: {hooked:#?}");
     Ok(())
 }
 

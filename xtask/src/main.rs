@@ -25,12 +25,17 @@ use crate::tiers::{Selection, Tier};
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// CI's first step: lint, and meanwhile build and install all that the tests need
+    /// CI's first stage: lint, and meanwhile build the tests and install what they need
     Prepare,
-    /// The tests that CI runs besides `cargo test`: slow, torture, compat, a few scenarios of promises, dist and mutants
-    Ci,
+    /// The stages that CI runs after `cargo test`
+    Ci {
+        /// The stages to run [default: all]
+        stages: Vec<ci::Stage>,
+    },
     /// Formatting, clippy, rustdoc, ruff, mypy, licences and bans, and that the fuzzers and the server alone still build
     Lint,
+    /// The end-to-end tests, on real clusters
+    E2e(Selection),
     /// The tests that would make `cargo test` take too long
     Slow(Selection),
     /// The short form of every torture scenario, on real processes
@@ -110,8 +115,9 @@ fn main() -> ExitCode {
 fn run(task: Task) -> Result<()> {
     match task {
         Task::Prepare => ci::prepare(),
-        Task::Ci => ci::run(),
+        Task::Ci { stages } => ci::run(&stages),
         Task::Lint => ci::side_by_side(lint::STEPS),
+        Task::E2e(selection) => tiers::run(&[Tier::E2e], &selection),
         Task::Slow(selection) => tiers::run(&[Tier::Slow], &selection),
         Task::Torture { full: false, selection } => tiers::run(&[Tier::Torture], &selection),
         Task::Torture { full: true, selection } => {
@@ -146,6 +152,8 @@ fn simulate(from: u64) -> Result<()> {
         ("splits", 2_000),
         ("split-trials", 2_000),
         ("split-syncs", 1_000),
+        ("standbys", 1_000),
+        ("regions", 1_000),
         ("backups", 5_000),
         ("rollback", 5_000),
         ("long-faults", 10_000),
@@ -156,6 +164,7 @@ fn simulate(from: u64) -> Result<()> {
         ("clock-jumps", 10_000),
         ("sleep", 10_000),
         ("write-offs", 20_000),
+        ("reboots", 20_000),
         ("trials", 2_000),
         ("late-threads", 5_000),
         ("bad-disks", 5_000),

@@ -65,9 +65,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
 }
 
 /// Builds the program of `package`, and returns its path.
-pub(crate) fn build_with_hooks(package: &str) -> Result<PathBuf> {
+fn build_with_hooks(package: &str) -> Result<PathBuf> {
     let target = target_dir().join("mutants");
-    build(&root(), &target, &format!("-p {package}")).env("RUSTFLAGS", "--cfg mutants").run()?;
+    build(&root(), &target, &format!("-p {package}")).env("RUSTFLAGS", "--cfg mutants").check()?;
     Ok(target.join("debug").join(package))
 }
 

@@ -30,7 +30,7 @@ pub(crate) fn run_in_ci() -> Result<()> {
 fn checker(edkv: &str) -> Result<Command> {
     tools::install(&[PYTHON])?;
     crate::compat::prepare()?;
-    command("python3 -B -m unittest discover --start-directory testing/promises").run()?;
+    command("python3 -B -m unittest discover --start-directory testing/promises").check()?;
     let mut checker = command("python3 -B testing/promises/run.py");
     checker.arg(target_dir().join(edkv));
     Ok(checker)

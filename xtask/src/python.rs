@@ -31,14 +31,14 @@ pub(crate) fn lint() -> Result<()> {
             .env("MYPY_CACHE_DIR", target_dir().join("mypy"));
         tool
     };
-    tool("ruff", "check").run()?;
-    tool("ruff", "format --check").run()?;
-    tool("mypy", "").current_dir(root().join("clients/python")).run()?;
+    tool("ruff", "check").check()?;
+    tool("ruff", "format --check").check()?;
+    tool("mypy", "").current_dir(root().join("clients/python")).check()?;
 
     let files = tool("ruff", "check --show-files").read()?;
     let is_other_source = |file: &&str| !file.contains("/clients/python/") && !file.contains("/test_");
     // One at a time, since scripts in different folders may share a name. They may call the older, untyped files.
     let mut sources = files.lines().filter(is_other_source);
     let (flags, client) = ("--strict --follow-imports=silent --allow-untyped-calls", root().join("clients/python/src"));
-    sources.try_for_each(|file| tool("mypy", flags).env("MYPYPATH", &client).arg(file).run())
+    sources.try_for_each(|file| tool("mypy", flags).env("MYPYPATH", &client).arg(file).check())
 }

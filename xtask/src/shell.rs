@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::skipped;
+use crate::{failures, skipped};
 
 /// The top of the repository.
 pub(crate) fn root() -> PathBuf {
@@ -53,6 +53,8 @@ pub(crate) fn build(tree: &Path, target_dir: &Path, args: &str) -> Command {
 pub(crate) trait Run {
     /// Shows the command and its output, and fails if the command does.
     fn run(&mut self) -> Result<()>;
+    /// Like [`run`](Self::run), and a failure's output is repeated at the end of the task. The command gets no terminal.
+    fn check(&mut self) -> Result<()>;
     /// Returns the standard output of a command that must succeed.
     fn read(&mut self) -> Result<String>;
     /// Whether the program exists and succeeds. Nothing is shown.
@@ -65,6 +67,12 @@ impl Run for Command {
         let status = self.status().with_context(|| format!("cannot run `{}`", describe(self)))?;
         ensure!(status.success(), "`{}` ended with {status}", describe(self));
         Ok(())
+    }
+
+    fn check(&mut self) -> Result<()> {
+        let name = format!("`{}`", describe(self));
+        eprintln!("$ {}", describe(self));
+        failures::run_keeping_output(&name, self).context(name)
     }
 
     fn read(&mut self) -> Result<String> {

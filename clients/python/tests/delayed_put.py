@@ -1,6 +1,6 @@
 """Gives up a put, and then makes another.
 
-`crates/edkv/tests/e2e/departed.rs` runs this script with the kind of client, and an address at which the first put is
+`crates/edkv/tests/e2e/clients/abandoned_writes.rs` runs this script with the kind of client, and an address at which the first put is
 held back. With a third argument, the script prints a line in place of the second put.
 """
 

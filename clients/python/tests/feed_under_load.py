@@ -1,6 +1,6 @@
 """Follows the feed, takes snapshots and adds to a ledger, under load and through a crash that loses writes.
 
-`crates/edkv/tests/e2e/python.rs` runs this script with `blocking`, `asyncio` or `queues`, and a node's address. The last
+`crates/edkv/tests/e2e/clients/python.rs` runs this script with `blocking`, `asyncio` or `queues`, and a node's address. The last
 is asyncio on lists, sets and streams. Each line that the script prints names a fault.
 The Rust test applies the fault to the leader, and answers with a line.
 

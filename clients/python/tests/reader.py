@@ -1,6 +1,6 @@
 """Reads one key for each line of input, and prints the value or the error.
 
-`crates/edkv/tests/e2e/reaching.rs` runs this script with a seed, and with `ADDRESS=ADDRESS_TO_DIAL` for each node.
+`crates/edkv/tests/e2e/clients/unreachable_nodes.rs` runs this script with a seed, and with `ADDRESS=ADDRESS_TO_DIAL` for each node.
 """
 
 import sys

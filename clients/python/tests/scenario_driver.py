@@ -125,6 +125,9 @@ class Calls:
             case "del" | "del_durable", key:
                 answer = await done(client.delete(key, durable=call != "del"))
                 return "existed" if answer.value else "absent", answer.receipt
+            case "zones", *keys:
+                zones = await done(client.zones())
+                return " ".join(zones.of(key) or "none" for key in keys)
             case "sync", start:
                 return await done(client.sync(receipt(start)))
             case "fate", about:

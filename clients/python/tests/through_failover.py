@@ -1,6 +1,6 @@
 """Runs the client through a leader transfer and a crash of a real cluster.
 
-`crates/edkv/tests/e2e/python.rs` runs this script with a node's address. Each line that the script prints names a
+`crates/edkv/tests/e2e/clients/python.rs` runs this script with a node's address. Each line that the script prints names a
 fault. The Rust test applies the fault to the leader, and answers with a line.
 """
 

@@ -49,6 +49,9 @@ for text in (
     saved.write_bytes(text.encode())
     edkv.Client(seed, password=f"\ufeff{password}\r\n", tls_ca=str(saved)).close()
 with edkv.Client(seed, password=password, tls_ca=str(saved)) as running:
+    saved.write_text(other)
+    check.assertRaises(edkv.Unavailable, running.get, "trip:19")
+    saved.write_text(other + ours)
     running.get("trip:19")
     saved.write_text(ours + os.environ["REVOKING_LIST"])
     check.assertRaises(edkv.Unavailable, running.get, "trip:19")

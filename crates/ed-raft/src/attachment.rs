@@ -100,8 +100,12 @@ mod tests {
         let (stored, boot) =
             (Stored::initial(HistoryId(1), [0, 1, 2].map(NodeId)), Boot { disk_incarnation: 1, loss: None, seed: 1 });
         let mut replica = Replica::start(NodeId(1), Config::default(), stored, boot, Time::ZERO);
-        let header =
-            Header { from: NodeId(0), term: Term(1), disk_state: replica.disk_state(), history: Some(HistoryId(1)) };
+        let header = Header {
+            from: NodeId(0),
+            term: Term(1),
+            disk_state: replica.status().disk_state(),
+            history: Some(HistoryId(1)),
+        };
         replica.step(
             NOW,
             Message { to: NodeId(1), header, body: Body::LeaseProbe(RoundId { round: 1, sent: NOW, lease }) },
@@ -112,18 +116,21 @@ mod tests {
     #[test]
     fn a_follower_attaches_only_for_a_lease_that_a_restart_would_wait_out() {
         let (mut replica, leader) = follower(LEASE * 2);
-        assert!(replica.may_attach(NOW, leader, LEASE) && !replica.may_attach(NOW, leader, LEASE * 2));
+        assert!(
+            replica.shared_lease().may_attach(NOW, leader, LEASE)
+                && !replica.shared_lease().may_attach(NOW, leader, LEASE * 2)
+        );
         let (write, _) = replica.poll_write().unwrap();
         replica.flushed(NOW, write);
-        assert!(replica.may_attach(NOW, leader, LEASE * 2));
+        assert!(replica.shared_lease().may_attach(NOW, leader, LEASE * 2));
     }
 
     #[test]
     fn an_attached_follower_casts_no_vote_until_a_lease_after_its_hosts_last_grant() {
         let ((mut replica, _), later) = (follower(LEASE), NOW + LEASE * 100);
-        replica.attach(LEASE);
-        assert!(replica.is_vote_blocked(later));
-        replica.detach(Some(later));
-        assert_eq!([LEASE / 2, LEASE].map(|wait| replica.is_vote_blocked(later + wait)), [true, false]);
+        replica.shared_lease().attach(LEASE);
+        assert!(replica.status().is_vote_blocked(later));
+        replica.shared_lease().detach(Some(later));
+        assert_eq!([LEASE / 2, LEASE].map(|wait| replica.status().is_vote_blocked(later + wait)), [true, false]);
     }
 }

@@ -17,12 +17,24 @@ pub struct Backoff {
 impl Backoff {
     /// Whether to send the message that is due, to a peer whose answers take `delay`.
     pub fn take_turn(&mut self, now: Time, delay: Duration, lease: Duration) -> bool {
-        let is_due = delay < lease
-            || now - self.sent_at >= (delay / 2).min(lease * LONGEST_GAP)
-            || mutant::on("fill-a-narrow-link-with-probes");
+        let is_due = delay < lease || now - self.sent_at >= (delay / 2).min(lease * LONGEST_GAP);
         if is_due {
             self.sent_at = now;
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_go_half_an_answers_delay_apart_once_that_is_a_lease_and_two_leases_apart_at_most() {
+        let sent_in_four_seconds = |delay| {
+            let (mut backoff, ms) = (Backoff::default(), Duration::from_millis);
+            (1..=160).filter(|turn| backoff.take_turn(Time::ZERO + ms(25 * turn), ms(delay), ms(200))).count()
+        };
+        assert_eq!([199, 200, 400, 5000].map(sent_in_four_seconds), [160, 40, 20, 10]);
     }
 }

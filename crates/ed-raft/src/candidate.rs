@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::raft_core::RaftCore;
-use crate::{Body, DiskState, Header, NodeId, Release, RequestVote, Time, WriteId};
+use crate::{Body, DiskState, Header, NodeId, RequestVote, Time, WriteId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
@@ -91,8 +91,7 @@ impl Candidate {
 /// Tells a candidate of a release that matches the end of its log. A vote would carry the release too, but the only
 /// replicas that know of a handover may refuse theirs.
 pub(crate) fn share_release(core: &mut RaftCore, candidate: NodeId, request: &RequestVote) {
-    let release = Release(request.last);
-    if core.hard.releases.contains(release) && request.release != Some(release) {
+    if let Some(release) = core.hard.releases.held_by(request.last).filter(|&it| request.release != Some(it)) {
         core.send(candidate, Body::Release { release, successor: Some(core.id), may_overtake: true });
     }
 }

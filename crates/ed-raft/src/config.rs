@@ -23,8 +23,15 @@ pub struct Config {
     /// Decides between pre-votes that cross with equal logs: the lowest id wins, after an exclusive or with this. The
     /// members of a group should agree on it. Groups should differ, or one node would win most of their elections.
     pub tie_break: u32,
+    /// Whether a [release](crate::Release) names the last entry that a client was shown, and not the end of the log. Turn
+    /// this off while a member runs 0.1.0, which takes a term for whole only if its log ends exactly at the release.
+    pub has_short_releases: bool,
     /// How long a voter may be silent, or store nothing, before its leader [writes it off](crate::Standing). `None` means never.
     pub write_off_after: Option<Duration>,
+    // Off by default. Gains a group that serves after any reboots of a majority. Off because one disk that is restored from
+    // a copy can then lose durable entries. Turn it on where that cannot happen. See journal/3161-two-sound-disks.md.
+    /// Whether a leader has each verified member [trusted](crate::Member::is_trusted).
+    pub trusts_disks: bool,
     /// The limits on uncommitted writes.
     pub window: Window,
     /// The most entry bytes in one message or write, unless a single entry is larger.
@@ -61,7 +68,7 @@ impl Config {
         self.lease * 10
     }
 
-    /// The fewest bytes that count as progress during a shutdown.
+    /// The fewest bytes that count as progress during a shutdown, or as a queue at a follower that hears its leader.
     pub(crate) fn min_progress_bytes(&self) -> u64 {
         self.batch_bytes / 64 + 1
     }
@@ -90,7 +97,9 @@ impl Default for Config {
             stagger: Duration::from_millis(50),
             preferred: false,
             tie_break: 0,
+            has_short_releases: true,
             write_off_after: Some(Duration::from_secs(300)),
+            trusts_disks: false,
             window: Window::default(),
             batch_bytes: 256 << 10,
             in_flight_bytes: 2 << 20,

@@ -14,7 +14,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::ENTRY_WEIGHT;
+/// What an entry counts for in every limit on bytes, beside its data. So such a limit also bounds the number of entries,
+/// and with it the work of applying them, and the memory of short runs.
+pub const ENTRY_WEIGHT: u64 = 56;
 
 const START_BYTES: usize = size_of::<u32>();
 const PREFETCHED_BYTES: usize = 192;

@@ -9,11 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::{Data, Index, Membership, Term};
-
-/// What an entry counts for in every limit on bytes, beside its data. So such a limit also bounds the number of entries,
-/// and with it the work of applying them, and the memory of short runs.
-pub const ENTRY_WEIGHT: u64 = 56;
+use crate::{Data, ENTRY_WEIGHT, Index, Membership, Term};
 
 /// Consecutive entries of the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

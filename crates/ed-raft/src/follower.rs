@@ -4,7 +4,7 @@ use crate::log::Log;
 use crate::raft_core::RaftCore;
 use crate::{
     AppendEntries, AppendResponse, Body, CommittedMeta, Entries, Header, HistoryId, Index, Message, NodeId, Outcome,
-    Payload, Position, RoundId, StallReport, Time, WriteId,
+    Payload, Phase, Position, RoundId, StallReport, Time, WriteId,
 };
 
 /// A voter that hears no leader asks for a pre-vote at least this often.
@@ -24,11 +24,13 @@ pub(crate) struct Follower {
     round_id: RoundId,
     /// Whether a response is due. One response covers many appends.
     owes_response: bool,
+    /// When a response last went ahead of other groups' entries.
+    overtook_at: Time,
     /// The flushed index that a [stalled](Self::on_stalled) leader was last told.
     told_stalled_leader: Index,
     /// The write that shows a stalled leader whether this host's disk and thread work, and when it was asked for.
     trial_write: Option<(WriteId, Time)>,
-    /// When the host last [dropped](crate::Replica::note_dropped) entries.
+    /// When the host last [dropped](crate::Hints::note_dropped) entries.
     pub(crate) dropped_at: Option<Time>,
     /// When another voter last asked for a pre-vote, although this replica had a leader.
     pub(crate) rival_at: Option<Time>,
@@ -78,7 +80,7 @@ impl Follower {
         // Otherwise respond when the entries are flushed: the leader needs nothing sooner.
         self.owes_response |= is_heartbeat || self.held <= core.disk.flushed();
         core.try_verify();
-        core.tester.want_check();
+        core.checker.want_check();
         // A zone that has just restarted has no connections yet.
         if core.probation.is_some() && self.is_caught_up() && !core.is_starting(now) {
             core.echo(now);
@@ -110,7 +112,14 @@ impl Follower {
 
     pub(crate) fn poll_response(&mut self, core: &RaftCore, now: Time) -> Option<Message> {
         let leader = self.leader.filter(|_| std::mem::take(&mut self.owes_response))?;
-        Some(core.message(leader, Body::AppendResponse(self.response(core, now))))
+        let response = self.response(core, now);
+        // A preferred replica's link fills with the groups that it has taken over. Behind those, it would never seem fit.
+        let is_ready = core.config.preferred && response.phase == Phase::Running && self.is_caught_up();
+        let may_overtake = is_ready && now - self.overtook_at >= core.config.lease / 4;
+        if may_overtake {
+            self.overtook_at = now;
+        }
+        Some(core.message(leader, Body::AppendResponse(AppendResponse { may_overtake, ..response })))
     }
 
     /// Answers a stalled leader. It also hears of any newly flushed entries, on the control connection, because the usual

@@ -14,15 +14,6 @@ use crate::{
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 
 impl Replica {
-    /// Whether this replica leads, and the whole log has committed, and is on the disk of each member that `counts`.
-    pub fn is_drained(&self, counts: impl Fn(crate::NodeId) -> bool) -> bool {
-        let last = self.last().index;
-        self.leading().is_some()
-            && self.is_all_committed()
-            && self.last_flushed() == last
-            && self.followers().all(|follower| follower.flushed == last || !counts(follower.id))
-    }
-
     /// Reports that `write` has committed at `entry`, which the host knows from outside the group's log. Returns whether this
     /// replica has now committed it too. That takes the entry before it.
     pub fn learn_committed(&mut self, now: Time, entry: Position, write: Vec<u8>) -> bool {
@@ -45,7 +36,7 @@ impl Replica {
     /// only once, and [start](Self::start_fork) it once it is on disk.
     pub fn fork(&self, entry: Position) -> Stored {
         let membership = self.core.log.membership_at(entry.index).clone();
-        let own = self.disk_state();
+        let own = self.status().disk_state();
         let admission = membership.member(self.id()).and_then(|member| member.admission);
         let lineage = |incarnation: Incarnation| incarnation.lineage().unwrap_or(Incarnation::FIRST_LINEAGE);
         // An admission after the fork says nothing of what this disk has forgotten in the other group.

@@ -1,16 +1,16 @@
 //! The rule of health: when a leader that keeps its lease must resign all the same.
 //!
 //! Lease probes keep a leader in place however long its entries wait. In an overload that is right, because an election
-//! would lose writes and mend nothing. So there is one deadline, and only a fault can miss it:
+//! would lose writes and mend nothing. **Only a lack of progress costs a write.** Slowness costs at most the lead:
 //!
-//! | For the whole deadline | The leader | Lost |
+//! | For a whole deadline | The leader | Lost |
 //! |---|---|---|
-//! | An entry has waited, and the links have carried less than a *crawl* | resigns at once | Its tail |
+//! | An entry has waited, and no new bytes have reached any voter | resigns at once | Its tail |
+//! | An entry has waited, and less than a batch has reached the voters | finishes its tail, and resigns | Nothing |
 //! | An entry, or writers in all, have waited for the leader's own disk, or there has been no lease | finishes its tail, and resigns | Nothing |
 //!
-//! A crawl is one batch in four leases: 320 KiB a second by default. A tail that crosses any faster is never given up.
-//! A leader resigns for its links only if a follower has [shown](crate::link_test) that its own are much better.
-//! Time counts only while the followers could do better, so it stands still while they are busy or too few.
+//! A leader resigns for its links only if a follower's have passed a [check](crate::link_check). Time counts only while the
+//! followers could do better, so it stands still while they are busy or too few.
 //!
 //! [`Health`] takes [observations](Observation) and returns a [verdict](Verdict). It affects only the choice of leader.
 
@@ -19,25 +19,23 @@ use std::time::Duration;
 
 use crate::{Config, Index, Time};
 
-/// A crawl is one batch in this many leases.
-const CRAWL_LEASES: u32 = 4;
-pub(crate) const QUESTIONS_IN_A_LEASE: u32 = 4;
-/// The deadline, in leases. Writes then resume within 15 leases of a fault.
+const QUESTIONS_IN_A_LEASE: u32 = 4;
+/// The deadline, in leases. Writes then resume within 15 leases of a fault that stops them.
 const DEADLINE: u32 = 8;
-/// The last part of the deadline, in which the leader asks for reports and counts the bytes that arrive.
+/// The last part of the deadline, in which the leader asks for reports.
 const COUNTED: u32 = 5;
-/// The last fraction of that, in which a very slow leader already has its followers test their links.
-const CHALLENGED: f64 = 0.4;
-/// For how many leases a follower's word that its links are better holds.
-const OUTDONE: u32 = 4;
 /// The counted part for a leader [on trial](Observation::is_on_trial), whose shard has used up most of its 15 leases.
 const COUNTED_ON_TRIAL: u32 = 3;
 /// The same, for one that has followed a stall, and has neither settled nor kept its lease.
 const COUNTED_WITHOUT_A_LEASE: u32 = 2;
-/// A tail that has been moving may take this many deadlines at less than `AMPLE_CRAWLS`. Its leader finishes it, and then
-/// lets another try. A follower that the quorum needs has one deadline more to catch up, if it moves at all.
-const DEADLINES_FOR_A_SLOW_TAIL: u32 = 4;
-const AMPLE_CRAWLS: u64 = 5;
+/// Links that have carried bytes during an inquiry may pause for this many leases, as a congested connection does.
+const LONGEST_PAUSE: u32 = 11;
+/// The followers check their links so many leases before a resignation is due.
+const CHALLENGED: u32 = 2;
+/// For how many leases a follower's word that its links have passed holds.
+const OUTDONE: u32 = 4;
+/// A leader whose oldest entry has waited for this many leases finishes its tail, and then lets another try.
+const LEASES_FOR_A_SLOW_TAIL: u32 = 32;
 
 /// What a leader sees at one tick.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +44,7 @@ pub(crate) struct Observation {
     pub(crate) commit: Index,
     /// The last index on the leader's own disk.
     pub(crate) flushed: Index,
-    /// See [`Replica::note_disk_wait`](crate::Replica::note_disk_wait).
+    /// See [`Hints::note_disk_wait`](crate::Hints::note_disk_wait).
     pub(crate) disk_wait: Duration,
     /// Whether the leader's own disk is a whole window behind, so that writers wait.
     pub(crate) is_disk_behind: bool,
@@ -54,9 +52,9 @@ pub(crate) struct Observation {
     pub(crate) is_settled: bool,
     /// The leader has just replaced a stalled one, so its shard's writes have been waiting for a deadline already.
     pub(crate) follows_a_stall: bool,
-    /// Whether the term is being handed over or closed. Planned work keeps a tail that moves at all.
+    /// Whether the term is being handed over or closed, and so will end with its tail anyway.
     pub(crate) is_ending: bool,
-    /// `Some` while the leader [is asking](Health::counted_since).
+    /// `Some` while the leader [is asking](Health::is_asking).
     pub(crate) followers: Option<Followers>,
 }
 
@@ -74,11 +72,11 @@ pub(crate) struct Followers {
     pub(crate) could_take_over: bool,
     /// Whether a quorum holds all that it was sent, so that the links wait for its disks.
     pub(crate) are_flushing: bool,
-    /// The bytes that have reached a quorum since [`Health::counted_since`].
+    /// When the first report came, and (below) the last that showed new bytes at a voter. By [`Health::clock`].
+    pub(crate) reported_at: Option<Time>,
+    pub(crate) moved_at: Option<Time>,
+    /// The bytes that have reached the voters in this inquiry.
     pub(crate) moved: u64,
-    /// Set if the commit waits only for followers that are catching up, and those get bytes: the number of terms since
-    /// the last commit.
-    pub(crate) catching_up_for: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -120,35 +118,35 @@ pub(crate) struct Health {
 /// A period in which something is late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Inquiry {
-    /// By the links' clock, as is `pause_until`.
-    began: Time,
     /// The two parts of its deadline.
     lead_in: Duration,
     counted: Duration,
     first_commit: Index,
     next_question: Time,
+    /// When the last batch's worth of bytes had arrived, by the links' clock, and [`Followers::moved`] then.
+    batch: (Time, u64),
+    /// Whether no batch has arrived for a lease, and (below) no byte for most of the time allowed.
     is_crawling: bool,
-    /// Links that have just carried a commit get longer: a congested connection can pause.
-    pause_until: Time,
+    is_stuck: bool,
     contest: Contest,
 }
 
-/// Whether a follower's links are better than the leader's. In real time.
+/// Whether a follower's links have passed their check. In real time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Contest {
-    /// In bytes a lease. Set while the leader challenges its followers.
-    rate_to_beat: Option<u64>,
+    /// Set while the leader challenges its followers.
+    is_open: bool,
     outdone_until: Time,
-    /// A follower must be better for as long as none was, up to a deadline. A fault that all links share may end
+    /// A follower must pass for as long as none did, up to a deadline. A fault that all links share may end
     /// sooner for one of them.
     doubt: Duration,
 }
 
 impl Contest {
     fn advance(&mut self, now: Time, elapsed: Duration, lease: Duration) {
-        self.doubt = match self.rate_to_beat {
-            Some(_) if now >= self.outdone_until => (self.doubt + elapsed).min(lease * DEADLINE),
-            _ => self.doubt.saturating_sub(elapsed),
+        self.doubt = match self.is_open && now >= self.outdone_until {
+            true => (self.doubt + elapsed).min(lease * DEADLINE),
+            false => self.doubt.saturating_sub(elapsed),
         };
     }
 
@@ -189,7 +187,7 @@ impl Health {
         // A lease may have lapsed behind the leader's own entries. It then has a little time to return after they have gone.
         let grace = if seen.has_lease { Duration::ZERO } else { lease * (DEADLINE - 2) };
         if seen.has_lease || seen.commit < seen.last {
-            self.leased_at = self.leased_at.max(Time::ZERO + (now - Time::ZERO).saturating_sub(grace));
+            self.leased_at = self.leased_at.max(now.before(grace));
         }
         let commit_wait = self.commit.update(self.clock, lease, seen.commit, seen.last);
         let flush_wait = self.flush.update(now, lease, seen.flushed, seen.last).max(seen.disk_wait);
@@ -213,13 +211,13 @@ impl Health {
 
         let counted = self.counted_part(lease, seen);
         self.inquiry.get_or_insert(Inquiry {
-            began: self.clock,
             lead_in,
             counted,
             first_commit: seen.commit,
             next_question: now,
+            batch: (self.clock, 0),
             is_crawling: false,
-            pause_until: Time::ZERO,
+            is_stuck: false,
             contest: Contest::default(),
         });
         let Some(followers) = seen.followers else { return self.verdict };
@@ -255,52 +253,62 @@ impl Health {
         elapsed
     }
 
+    /// `wait` is the age of the oldest entry that has not committed.
     fn judge_links(&mut self, config: &Config, seen: Observation, followers: Followers, wait: Duration) -> Verdict {
         let Some(inquiry) = &mut self.inquiry else { return Verdict::Lead };
-        let (lease, spent) = (config.lease, (self.clock - inquiry.began).min(inquiry.counted));
-        let crawl = config.batch_bytes.saturating_mul(COUNTED.into()) / u64::from(CRAWL_LEASES);
-        let crawl = if seen.is_ending { config.min_progress_bytes() } else { crawl };
-        let bar = crawl as f64 * spent.div_duration_f64(lease * COUNTED);
-        let is_slow = (followers.moved as f64) < bar;
-        inquiry.is_crawling = is_slow && spent >= lease && wait >= spent;
+        let (lease, clock) = (config.lease, self.clock);
+        if followers.moved.saturating_sub(inquiry.batch.1) >= config.batch_bytes {
+            inquiry.batch = (clock, followers.moved);
+        }
+        inquiry.is_crawling = clock - inquiry.batch.0 >= lease && wait >= lease;
         if seen.follows_a_stall && !seen.is_settled {
-            self.slow_settle = is_slow.then_some((wait, seen.last));
+            self.slow_settle = inquiry.is_crawling.then_some((wait, seen.last));
         }
-        if followers.moved >= crawl && seen.commit > inquiry.first_commit {
-            inquiry.pause_until = self.clock + lease * (COUNTED + 1);
-        }
+
         // Such a leader has no write to lose, and its release must wait behind every probe that it goes on sending.
         let is_choked = seen.follows_a_stall && !seen.is_settled && !seen.has_lease;
         let counted = if is_choked { inquiry.counted.min(lease * COUNTED_WITHOUT_A_LEASE) } else { inquiry.counted };
-        let patience = match followers.catching_up_for {
-            // The next leader would begin the snapshot again. The doubling lets some leader finish, however slow it is.
-            Some(terms) => lease * ((DEADLINE * (DEADLINES_FOR_A_SLOW_TAIL + 1)) << terms.min(16)),
-            None => counted + inquiry.lead_in,
+        let left = |allowed: Duration, spent: Duration| allowed.saturating_sub(spent);
+        let until_late = left(inquiry.lead_in + counted, wait);
+        // A shard whose writes have waited already has time for a long pause only once its bytes have flowed for as long.
+        let flowed = followers.moved_at.zip(followers.reported_at).map_or(Duration::ZERO, |(last, first)| last - first);
+        let is_hurried = inquiry.lead_in < lease && seen.commit == inquiry.first_commit;
+        let pause = (lease * LONGEST_PAUSE).min(if is_hurried { lease * COUNTED + flowed } else { Duration::MAX });
+        let until_stuck = until_late.max(match followers.moved_at {
+            Some(at) if !mutant::on("give-up-a-moving-tail") => left(pause, clock - at),
+            // A time with no reports is not a time with no bytes.
+            _ => left(counted, followers.reported_at.map_or(Duration::ZERO, |at| clock - at + lease / 2)),
+        });
+        // A tail that commits piece by piece is only a backlog, which flow control will not let grow so long again. But it cannot
+        // send less than one write, and on a link that crawls, that may be as slow.
+        let may_recur = seen.commit == inquiry.first_commit || inquiry.is_crawling;
+        let until_slow = match inquiry.batch.0 {
+            _ if seen.is_ending || self.verdict != Verdict::Lead => Duration::MAX,
+            _ if may_recur && wait >= lease * LEASES_FOR_A_SLOW_TAIL => Duration::ZERO,
+            at => until_late.max(left(inquiry.counted, clock - at)),
         };
-        let is_narrow = followers.moved < crawl.saturating_mul(AMPLE_CRAWLS) && followers.catching_up_for.is_none();
-        // A tail that commits piece by piece is only a backlog, which flow control will not let grow so long again.
-        let is_stuck = seen.commit == inquiry.first_commit;
-        // A test can delay the followers' responses, and so cause the crawl that it is to explain. So the bytes must be
-        // too few before any test begins: far too few, if part of their period is still to come.
-        let part = spent.div_duration_f64(counted).min(1.0);
-        let is_near = is_slow && wait >= spent && wait + counted.mul_f64(CHALLENGED) >= patience;
-        let is_hopeless = is_near && part >= 1.0 - CHALLENGED && (followers.moved as f64) < bar * part * part;
-        inquiry.contest.rate_to_beat = (is_hopeless && followers.could_take_over)
-            .then(|| (followers.moved as f64 * lease.div_duration_f64(spent)) as u64);
-        let is_due = is_slow && spent >= counted && wait >= patience && self.clock >= inquiry.pause_until;
-        if is_due && inquiry.contest.is_lost(self.reviewed_at) && !mutant::on("lead-on-while-lease-probes-pass") {
-            return Verdict::Resign;
+        let is_stuck = until_stuck <= lease * CHALLENGED;
+        if !std::mem::replace(&mut inquiry.is_stuck, is_stuck) && is_stuck {
+            // An earlier pass was of a smaller check.
+            inquiry.contest.outdone_until = Time::ZERO;
         }
-        let is_too_long = is_narrow && is_stuck && !is_slow && wait >= lease * DEADLINE * DEADLINES_FOR_A_SLOW_TAIL;
-        if is_too_long { Verdict::Finish } else { Verdict::Lead }
+        // A host may give challenges a way of their own, and then only they bring reports.
+        let until_due = if followers.moved_at.is_some() { until_stuck.min(until_slow) } else { until_late };
+        let is_near = until_due <= lease * CHALLENGED;
+        inquiry.contest.is_open = is_near && followers.could_take_over;
+        match inquiry.contest.is_lost(self.reviewed_at) && !mutant::on("lead-on-while-lease-probes-pass") {
+            true if until_stuck.is_zero() => Verdict::Resign,
+            true if until_slow.is_zero() => Verdict::Finish,
+            _ => Verdict::Lead,
+        }
     }
 
-    /// The bytes that the links carry in a lease, if the leader wants to know whether a follower's are better.
-    pub(crate) fn rate_to_beat(&self) -> Option<u64> {
-        self.inquiry?.contest.rate_to_beat
+    /// If the leader wants to know that a follower's links pass their check: whether its own seem to carry nothing.
+    pub(crate) fn challenges(&self) -> Option<bool> {
+        self.inquiry.filter(|it| it.contest.is_open).map(|it| it.is_stuck)
     }
 
-    /// Notes that a follower's links are. The follower says so again at each question, but questions can be delayed.
+    /// Notes that a follower's links do. The follower says so again at each question, but questions can be delayed.
     pub(crate) fn note_outdone(&mut self, now: Time, lease: Duration) {
         self.inquiry.iter_mut().for_each(|it| it.contest.outdone_until = now + lease * OUTDONE);
     }
@@ -310,9 +318,14 @@ impl Health {
         self.inquiry.is_some_and(|it| now < it.contest.outdone_until)
     }
 
-    /// Whether the links crawl, and a follower's are beyond doubt better. The leader then waits only for its deadline.
+    /// Whether nothing moves, and a follower's links are beyond doubt better. The leader then waits only for its deadline.
     pub(crate) fn has_lost_contest(&self, now: Time) -> bool {
-        self.inquiry.is_some_and(|it| it.is_crawling && it.contest.is_lost(now))
+        self.inquiry.is_some_and(|it| it.is_stuck && it.contest.is_lost(now))
+    }
+
+    /// Whether the leader is finishing a tail that crawls.
+    pub(crate) fn is_finishing_slowly(&self) -> bool {
+        self.verdict == Verdict::Finish && self.inquiry.is_some_and(|it| it.is_crawling)
     }
 
     /// Notes that a write has been held back for so long. Its wait to commit is then part of the same outage.
@@ -351,17 +364,12 @@ impl Health {
         self.clock
     }
 
-    /// While the leader asks for reports: the time of that clock from which bytes count.
-    pub(crate) fn counted_since(&self) -> Option<Time> {
-        self.inquiry.map(|it| it.began + (self.clock - it.began).saturating_sub(it.counted))
+    /// Whether the leader asks its followers for reports.
+    pub(crate) fn is_asking(&self) -> bool {
+        self.inquiry.is_some()
     }
 
-    /// The last index of the oldest entries that wait to commit.
-    pub(crate) fn oldest_waiting(&self) -> Option<Index> {
-        self.commit.0.front().map(|&(index, _)| index)
-    }
-
-    /// How long those have waited for the links.
+    /// How long the oldest uncommitted entries have waited for the links.
     pub(crate) fn wait(&self) -> Duration {
         self.commit.0.front().map_or(Duration::ZERO, |&(_, since)| self.clock - since)
     }

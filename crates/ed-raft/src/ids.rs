@@ -93,6 +93,11 @@ impl Index {
 }
 
 impl Time {
+    /// The time that was `length` earlier, or else zero.
+    pub(crate) fn before(self, length: Duration) -> Self {
+        Self::ZERO + (self - Self::ZERO).saturating_sub(length)
+    }
+
     /// The clock's origin.
     pub const ZERO: Self = Self(0);
     /// Later than any reading.

@@ -144,10 +144,23 @@ impl Log {
         self.commit() == self.last().index
     }
 
-    /// Whether the only uncommitted entry is the first of its term, and so a settle entry.
-    pub(crate) fn has_only_settled(&self) -> bool {
-        let committed = self.committed_meta.last();
-        self.last().term > committed.term && self.last().index == committed.index + 1
+    /// The last entry that a client can have been shown: the last write or settle entry, or the last that is committed.
+    #[inline]
+    pub(crate) fn last_shown(&self) -> Index {
+        if self.open.count() > 0 {
+            return self.last.index;
+        }
+        let shown = self.uncommitted().rfind(|item| !matches!(item.run.payload, Payload::Membership(_)));
+        shown.map_or(self.commit(), |item| item.last)
+    }
+
+    pub(crate) fn has_uncommitted_writes(&self) -> bool {
+        self.open.count() > 0 || self.uncommitted().rev().any(|item| item.run.data().is_some())
+    }
+
+    /// The sealed runs that are not wholly committed.
+    fn uncommitted(&self) -> impl DoubleEndedIterator<Item = &Item> {
+        self.items.range(self.place_of(self.commit() + 1)..)
     }
 
     pub(crate) fn commit(&self) -> Index {
@@ -297,8 +310,7 @@ impl Log {
             item.run.keep(skipped..skipped + kept.end);
             (item.last, item.bytes) = (last, self.last_bytes);
         }
-        let uncommitted = self.items.range(self.place_of(self.commit() + 1)..);
-        let latest = uncommitted.rev().find_map(|item| match &item.run.payload {
+        let latest = self.uncommitted().rev().find_map(|item| match &item.run.payload {
             Payload::Membership(membership) => Some(&**membership),
             _ => None,
         });

@@ -7,6 +7,8 @@
 //!
 //! A quorum of unverified voters needs every voter, so one voter that is down for long would stop the group at the next
 //! reboot. The leader therefore *writes off* such a voter: see [`Standing`].
+//!
+//! Where disks never go back in time, a reboot need cost no vote: see [`Member::is_trusted`].
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -31,6 +33,11 @@ pub struct Member {
     pub admission: Option<Admission>,
     /// Whether a voter has been set aside for a long absence.
     pub standing: Standing,
+    /// Whether the admitted disk counts after a reboot too, as in plain Raft, unless it is known to have lost data.
+    ///
+    /// This is in the log, and not in each replica's settings, so that it can be taken back. An old copy of a disk still
+    /// trusts itself, but gets no vote from a member that has stored the end of the trust.
+    pub is_trusted: bool,
 }
 
 /// How far a voter that has been absent is set aside. It changes by one step in each entry, in either direction, and each
@@ -64,11 +71,13 @@ enum StoredAdmission {
     None,
     Some(Admission),
     SetAside(Standing, Option<Admission>),
+    Trusted(Standing, Option<Admission>),
 }
 
 impl From<Member> for StoredMember {
-    fn from(Member { id, vote, admission, standing }: Member) -> Self {
+    fn from(Member { id, vote, admission, standing, is_trusted }: Member) -> Self {
         let admission = match standing {
+            _ if is_trusted => StoredAdmission::Trusted(standing, admission),
             Standing::Good => admission.map_or(StoredAdmission::None, StoredAdmission::Some),
             _ => StoredAdmission::SetAside(standing, admission),
         };
@@ -78,12 +87,15 @@ impl From<Member> for StoredMember {
 
 impl From<StoredMember> for Member {
     fn from(StoredMember { id, vote, admission }: StoredMember) -> Self {
+        let is_trusted = matches!(admission, StoredAdmission::Trusted(..));
         let (standing, admission) = match admission {
             StoredAdmission::None => (Standing::Good, None),
             StoredAdmission::Some(admission) => (Standing::Good, Some(admission)),
-            StoredAdmission::SetAside(standing, admission) => (standing, admission),
+            StoredAdmission::SetAside(standing, admission) | StoredAdmission::Trusted(standing, admission) => {
+                (standing, admission)
+            }
         };
-        Self { id, vote, admission, standing }
+        Self { id, vote, admission, standing, is_trusted }
     }
 }
 
@@ -144,7 +156,7 @@ impl Status {
 impl Member {
     /// A member that has not been admitted.
     pub(crate) fn new(id: NodeId, vote: Vote) -> Self {
-        Self { id, vote, admission: None, standing: Standing::Good }
+        Self { id, vote, admission: None, standing: Standing::Good, is_trusted: false }
     }
 
     /// Whether this member counts in quorums.
@@ -171,7 +183,20 @@ impl Member {
 
     /// Whether a message with `disk_state` counts towards a majority, if this member has a vote.
     pub(crate) fn counts_with(&self, disk_state: DiskState) -> bool {
-        self.is_verified_by(disk_state) && (self.standing == Standing::Good || mutant::on("count-a-suspended-voter"))
+        (self.is_verified_by(disk_state) || self.is_trusted_with(disk_state))
+            && (self.standing == Standing::Good || mutant::on("count-a-suspended-voter"))
+    }
+
+    /// Whether this member is [trusted](Self::is_trusted), and `disk_state` is of its admitted disk, which has only rebooted.
+    fn is_trusted_with(&self, DiskState { incarnation, status }: DiskState) -> bool {
+        let admitted = self.admission.and_then(|latest| latest.incarnation.lineage());
+        let is_same_disk = admitted.is_some() && admitted == incarnation.lineage();
+        (self.is_trusted || mutant::on("trust-a-disk-unasked"))
+            && match status {
+                Status::Unverified => is_same_disk || mutant::on("trust-a-replaced-disk"),
+                Status::Empty | Status::Damaged => mutant::on("trust-a-lost-disk"),
+                Status::Verified(_) => false,
+            }
     }
 
     /// Whether this member, in `disk_state`, may lack data that it once stored. That includes a replaced machine that has
@@ -301,6 +326,17 @@ impl Membership {
     /// The two voters that share a vote, if any do.
     pub fn sharers(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.vote == Vote::Shared)
+    }
+
+    /// The members that [are trusted](Member::is_trusted).
+    pub fn trusted(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.is_trusted)
+    }
+
+    /// This membership with just the members trusted that `is_due` names, unless it is so already.
+    pub(crate) fn trusting(&self, is_due: impl Fn(&Member) -> bool) -> Option<Self> {
+        let members = || self.members.iter().map(|it| Member { is_trusted: is_due(it), ..*it }).collect();
+        self.members.iter().any(|it| it.is_trusted != is_due(it)).then(|| Self { members: members() })
     }
 
     /// The voter that is being demoted, if there is one.

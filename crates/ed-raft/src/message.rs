@@ -1,5 +1,6 @@
 //! The messages between replicas. Any message may be lost, duplicated, delayed or reordered.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -62,7 +63,8 @@ pub enum Body {
         #[serde(skip)]
         may_overtake: bool,
     },
-    /// Tells the sender of a message from an old term what the current term is.
+    /// Tells the sender of a message from an old term what the current term is. Within one term, tells a follower that
+    /// the sender no longer leads.
     StaleTerm,
     /// From a leader whose last heartbeat is overdue or unanswered, perhaps because it is queued behind entries. Renews
     /// the lease like a heartbeat, but has no log check, so it may overtake entries.
@@ -71,7 +73,7 @@ pub enum Body {
     ShutdownAck,
     /// From a leader to a retiring follower: stay, because the term is ending and its last entries need a majority.
     Draining {
-        /// See [`Replica::progress`](crate::Replica::progress).
+        /// See [`StatusView::progress`](crate::StatusView::progress).
         progress: u64,
     },
     /// From a leader whose entries have waited too long: asks the follower for a [`StallReport`]. A leader that is about
@@ -96,16 +98,16 @@ pub enum Body {
         /// The end of the voter's log.
         last: Position,
     },
-    /// From a follower whose leader's messages are late, while the leader's entries arrive at a fair rate or the
-    /// follower's links have proved no better. The follower expects to put off any election for this long, so the leader
+    /// From a follower whose leader's messages are late, while the leader's bytes arrive or the
+    /// follower's links have not passed their check. The follower expects to put off any election for this long, so the leader
     /// need not step down. It grants no lease.
     Receiving(Duration),
     /// Asks a voter to put off any election for two and a half leases, because the leader's link may be full. From a
     /// leader with a tail of large writes, or a follower that gets bytes from a silent leader. It grants no lease.
     Congested,
-    /// The response to a [`Challenge`], from a voter whose links to a majority have met it. Failures are not sent.
+    /// The response to a [`Challenge`], from a voter whose links to a majority have passed their check. Failures are not sent.
     ChallengeMet,
-    /// From a replica that has been challenged or has just started, to a voter. The receiver drops the entries.
+    /// A link check, from a replica that may have to lead, to a voter. The receiver drops the entries.
     ///
     /// With no entries, it is from a leader that is about to hand over. The receiver responds once its own links have
     /// passed a new check.
@@ -127,7 +129,7 @@ pub enum Body {
 /// A follower's response to [`Body::Stalled`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StallReport {
-    /// See [`Replica::note_received`](crate::Replica::note_received).
+    /// See [`Hints::note_received`](crate::Hints::note_received).
     pub received: u64,
     /// Whether the follower's own disk, memory or thread holds entries back. No other leader would do better with it.
     pub is_busy: bool,
@@ -151,7 +153,9 @@ impl Body {
             Self::Release { successor, may_overtake, .. } => successor.is_none() || *may_overtake,
             Self::AppendResponse(response) => response.outcome == Outcome::Present || response.may_overtake,
             Self::AppendEntries(append) => append.may_overtake,
-            Self::EarlyVote { .. } | Self::ShutdownAck | Self::Echo { .. } | Self::LinkTest { .. } => false,
+            // Only the request for a check. A leader takes writes until that is answered.
+            Self::LinkTest { entries, .. } => entries.is_empty(),
+            Self::EarlyVote { .. } | Self::ShutdownAck | Self::Echo { .. } => false,
         }
     }
 
@@ -175,17 +179,27 @@ impl Body {
     }
 }
 
-/// A leader's statement that it will never serve its term again, and that the term ended with this entry.
+/// A leader's statement that it will never serve its term again, and that no client was shown a later entry than this.
 ///
-/// A release never expires. It ends every follower lease granted to that term or an earlier term.
+/// The term has lost nothing if the next leader holds the entry. A release never expires. It ends every follower lease granted to that term or an earlier term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Release(pub Position);
 
 impl Release {
     /// The release in a [death notice](crate::Replica::death_notice), which is prepared before the end of `term` is
-    /// known. No log holds index 0, so the epoch ends cut, and any real release of the term sorts higher.
+    /// known. No log holds index 0, so the epoch ends cut.
     pub(crate) fn for_death_notice(term: Term) -> Self {
         Self(Position { term, index: Index(0) })
+    }
+
+    /// Whether a log that ends at `last` ends in this term, and holds all that the term showed.
+    pub(crate) fn is_held_by(self, last: Position) -> bool {
+        self.0.term == last.term && (Index(1)..=last.index).contains(&self.0.index)
+    }
+
+    /// A later term's release is worth more. Within a term, so is one that more logs hold.
+    pub(crate) fn worth(&self) -> impl Ord + use<> {
+        (self.0.term, self.0.index > Index(0), Reverse(self.0.index))
     }
 }
 

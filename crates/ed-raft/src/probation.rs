@@ -156,7 +156,6 @@ impl RaftCore {
     pub(crate) fn yields_election(&self, now: Time) -> bool {
         let since = self.probation.as_ref().and_then(|it| it.yields_since);
         since.is_some_and(|since| now < since.max(self.follower_lease_end()) + self.config.grace_period())
-            || self.tester.yields(now, &self.config)
     }
 
     /// The leader is stalled. If this replica has only just lost the lead with a tail, it must not be the next: the group

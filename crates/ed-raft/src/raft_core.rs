@@ -11,13 +11,13 @@ use crate::attachment::{Attachment, Lateness};
 use crate::disk::Disk;
 use crate::inflow::Inflow;
 use crate::leader::Arrears;
-use crate::link_test::Tester;
+use crate::link_check::Checker;
 use crate::log::Log;
 use crate::probation::{Probation, Sample};
 use crate::reprieve::Reprieve;
 use crate::{
     Body, Boot, Config, DiskState, Floor, HardState, Header, Incarnation, Index, Message, NodeId, Payload, Phase,
-    Release, RoundId, Run, Status, Stored, Term, Time, WriteId,
+    Position, Release, RoundId, Run, Status, Stored, Term, Time, WriteId,
 };
 
 /// The most messages that may wait for the host or the disk. Further messages are dropped, as a network might drop
@@ -44,24 +44,30 @@ pub(crate) struct RaftCore {
     pub(crate) election: ElectionState,
     /// Whether the host is about to stop this replica.
     pub(crate) retiring: bool,
-    /// Set once a retiring replica has seen its term end with no successor. It then takes no part in any later term,
+    /// Set once a retiring replica has seen its term end with no successor, or has given up. It then takes no part in any later term,
     /// whose leader would otherwise begin to serve on a quorum that is about to go.
     pub(crate) is_let_go: bool,
     /// Whether the host left committed entries unapplied at its last turn. As a leader it could serve no client yet.
     pub(crate) has_backlog: bool,
+    /// See [`Hints::set_aside`](crate::Hints::set_aside).
+    pub(crate) is_aside: bool,
+    /// See [`Hints::set_host_leaving`](crate::Hints::set_host_leaving).
+    pub(crate) is_host_leaving: bool,
     /// What the host has added to [`Config::buffer_bytes`].
     pub(crate) extra_buffer_bytes: u64,
+    /// See [`CatchUp::keep_for_reader`](crate::CatchUp::keep_for_reader). A follower holds its leader's place here.
+    pub(crate) reader: Option<Index>,
     pub(crate) probation: Option<Probation>,
-    pub(crate) tester: Tester,
+    pub(crate) checker: Checker,
     pub(crate) arrears: Arrears,
     /// When a leader last said that it was [stalled](Body::Stalled), or there was another sign of that.
     pub(crate) stall_heard_at: Option<Time>,
-    /// See [`Replica::note_received`](crate::Replica::note_received).
+    /// See [`Hints::note_received`](crate::Hints::note_received).
     pub(crate) received: u64,
     pub(crate) inflow: Inflow,
-    /// See [`Replica::note_disk_wait`](crate::Replica::note_disk_wait).
+    /// See [`Hints::note_disk_wait`](crate::Hints::note_disk_wait).
     pub(crate) disk_wait: Duration,
-    /// See [`Replica::note_slow_flushes`](crate::Replica::note_slow_flushes).
+    /// See [`Hints::note_slow_flushes`](crate::Hints::note_slow_flushes).
     pub(crate) slow_flushes: Duration,
     /// See [`Replica::set_floor`](crate::Replica::set_floor).
     pub(crate) floor: Option<Floor>,
@@ -74,7 +80,7 @@ pub(crate) struct RaftCore {
     lateness: (Term, Lateness),
     /// While set, the host extends the follower lease without telling this replica.
     pub(crate) attachment: Option<Attachment>,
-    /// See [`Replica::death_notices_used`](crate::Replica::death_notices_used).
+    /// See [`StatusView::death_notices_used`](crate::StatusView::death_notices_used).
     pub(crate) death_notices_used: u64,
     /// The term that the follower lease was granted to, and when the lease ends.
     follower_lease: (Term, Time),
@@ -112,7 +118,7 @@ pub(crate) struct ElectionState {
     pub(crate) slow_until: Time,
     /// Whether this replica would have won the election if fewer disks had lost data.
     pub(crate) data_lost: bool,
-    /// For [`Replica::guess`](crate::Replica::guess): the term that this replica led, the follower to name, and from
+    /// For [`StatusView::guess`](crate::StatusView::guess): the term that this replica led, the follower to name, and from
     /// when.
     pub(crate) guess: Option<(Term, NodeId, Time)>,
     pub(crate) reprieve: Reprieve,
@@ -135,9 +141,12 @@ impl RaftCore {
             retiring: false,
             is_let_go: false,
             has_backlog: false,
+            is_aside: false,
+            is_host_leaving: false,
             extra_buffer_bytes: 0,
+            reader: None,
             probation: None,
-            tester: Tester::default(),
+            checker: Checker::default(),
             arrears: Arrears::default(),
             stall_heard_at: None,
             received: 0,
@@ -171,6 +180,7 @@ impl RaftCore {
         if core.hard.vote.is_some_and(|(vote, _)| vote == id)
             && core.log.last().term == core.term()
             && !core.log.is_all_committed()
+            && core.log.membership().voters().count() > 1
         {
             core.probation = Some(Probation::after_restarting(now, Sample::of_tail(&core)));
         }
@@ -317,6 +327,12 @@ impl RaftCore {
         self.config.buffer_bytes.saturating_add(self.extra_buffer_bytes)
     }
 
+    /// The index after which to keep entries for the host's reader, unless that is too far behind to catch up from memory.
+    pub(crate) fn keep_after_for_reader(&self) -> Option<Index> {
+        let is_near = |after| self.log.bytes(after, self.log.commit()) <= self.buffer_bytes();
+        self.reader.filter(|&after| after >= self.log.base().index && is_near(after))
+    }
+
     /// Whether this replica could not take writes at once if it led: it has entries to apply, or its host waits for its disk.
     pub(crate) fn is_busy(&self) -> bool {
         self.has_backlog || self.disk_wait >= self.config.lease
@@ -325,7 +341,7 @@ impl RaftCore {
     /// The phase to tell the leader, which hands over only to a replica that could serve at once.
     pub(crate) fn reported_phase(&self, now: Time) -> Phase {
         match self.phase(now) {
-            Phase::Running if self.is_busy() || !self.tester.is_checked() => Phase::Probation,
+            Phase::Running if self.is_busy() || self.is_aside || !self.checker.is_checked() => Phase::Probation,
             phase => phase,
         }
     }
@@ -380,19 +396,38 @@ impl RaftCore {
     }
 
     pub(crate) fn learn(&mut self, release: Option<Release>) {
-        self.hard.releases.learn(release, Release(self.log.last()));
+        self.hard.releases.learn(release, self.log.last());
     }
 
-    /// Whether the log ends exactly at a known release.
+    /// The release of a leader that stops serving now.
+    pub(crate) fn own_release(&self) -> Release {
+        let last = self.log.last();
+        let index = match self.config.has_short_releases {
+            _ if mutant::on("release-only-the-committed") => self.log.commit(),
+            true => self.log.last_shown(),
+            false => last.index,
+        };
+        Release(Position { index, ..last })
+    }
+
+    /// Whether the log holds all that its last term showed, by a known release. A write beyond the release shows that
+    /// its leader had gone back in time, and so may have forgotten later writes too.
     pub(crate) fn holds_a_whole_term(&self) -> bool {
-        self.hard.releases.contains(Release(self.log.last()))
+        self.hard.releases.held_by(self.log.last()).is_some_and(|Release(end)| self.log.last_shown() <= end.index)
     }
 
-    /// Schedules the next campaign a random time after `free`, to avoid split votes. A replica with a backlog goes last.
+    /// Whether no client waits for any uncommitted entry, so that the term may end at once.
+    pub(crate) fn has_nothing_to_save(&self) -> bool {
+        let has_never_served = self.log.committed_meta().epoch() < self.log.last().term;
+        let would_end_whole = has_never_served || self.own_release().0.index <= self.log.commit();
+        would_end_whole && !self.log.has_uncommitted_writes()
+    }
+
+    /// Schedules the next campaign a random time after `free`, to avoid split votes. A busy or sick replica goes last.
     pub(crate) fn campaign_after(&mut self, free: Time) {
         let quarter = self.config.stagger / 4;
         let delay = if self.config.preferred { self.up_to(quarter / 4) } else { quarter + self.up_to(quarter) };
-        self.campaign_at = free + if self.is_busy() { delay + quarter * 2 } else { delay };
+        self.campaign_at = free + if self.is_busy() || self.is_aside { delay + quarter * 2 } else { delay };
     }
 
     /// Schedules the next campaign one election timeout from now, so that the current campaign can finish.

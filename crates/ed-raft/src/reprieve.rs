@@ -41,11 +41,10 @@ impl RaftCore {
     pub(crate) fn note_pre_vote_won(&mut self, now: Time) {
         let lease = self.config.lease;
         // A wait for a queue can hide a stall. But an election that has used up those waits is not late for that.
-        let is_early = now < self.waits_for_bytes_until();
+        let is_early = now < self.waits_briefly_until();
         let late = now - if is_early { self.follower_lease_end() } else { self.free_at(true) + lease / 4 };
-        // A leader that is slow, and not silent, has had its wait while this replica passed a link test. A challenged
-        // replica begins no pre-vote until it has, although it may be repeating the test by now.
-        let may_be_stalled = self.awaited_leader().is_some() && !self.tester.is_challenged(now, &self.config);
+        // A leader that is slow, and not silent, has had its wait while this replica's link check stood.
+        let may_be_stalled = self.awaited_leader().is_some() && now >= self.leader_is_slow_until();
         if may_be_stalled && late > lease / ON_TIME {
             self.election.reprieve.late_until.get_or_insert(now + (late * 2).min(lease));
         }

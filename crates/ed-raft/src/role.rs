@@ -13,7 +13,6 @@ use crate::candidate::{self, Candidate};
 use crate::follower::{Follower, contradicts};
 use crate::inflow::Inflow;
 use crate::leader::Leader;
-use crate::link_test::Ack;
 use crate::probation::{Probation, Sample};
 use crate::raft_core::RaftCore;
 use crate::{
@@ -39,12 +38,12 @@ impl Role {
         // An empty replica accepts messages of any history, but releases and lease probes count only within one
         // history.
         let is_own_history = header.history == core.log.history();
-        // Handled before the term check: echoes and link tests have no term, and an early vote is for the term after
+        // Handled before the term check: echoes and link checks have no term, and an early vote is for the term after
         // its sender's.
         match (&message.body, &mut *self) {
             (&Body::Echo { began, .. }, _) => return core.send(header.from, Body::EchoAck(began)),
             (&Body::LinkTest { sent, ref entries }, _) if entries.is_empty() => {
-                return core.tester.on_check_request(now, header.from, sent, &core.config);
+                return core.checker.on_request(now, header.from, sent, &core.config);
             }
             (&Body::LinkTestAck { sent, bytes: 0 }, Self::Leader(leader)) => {
                 return leader.on_links_checked(core, now, header.from, sent);
@@ -53,9 +52,7 @@ impl Role {
             (&Body::LinkTest { sent, ref entries }, _) => {
                 return core.send(header.from, Body::LinkTestAck { sent, bytes: entries.size() });
             }
-            (&Body::LinkTestAck { sent, bytes }, _) => {
-                return core.tester.on_ack(header.from, Ack { sent, bytes, arrived: now });
-            }
+            (&Body::LinkTestAck { bytes, .. }, _) => return core.checker.on_ack(now, header.from, bytes, &core.config),
             (&Body::EchoAck(began), role) => {
                 if let Self::Follower(follower) = role {
                     follower.owe_response();
@@ -156,19 +153,28 @@ impl Role {
                 self.on_release(core, now, release, successor)
             }
             (Body::Stalled(challenge), Self::Follower(follower)) => {
-                challenge.into_iter().for_each(|it| core.tester.on_challenge(now, header.from, it, &core.config));
+                core.review_inflow(now);
+                challenge.into_iter().for_each(|it| core.on_challenge(now, header.from, it));
                 follower.on_stalled(core, now, header.from)
             }
             (Body::Stalled(_), Self::Candidate(_)) => self.note_slow_leader(core, now),
             (Body::StallReport(report), Self::Leader(leader)) => leader.on_stall_report(core, now, header.from, report),
             (Body::ChallengeMet, Self::Leader(leader)) => leader.on_challenge_met(core, now),
             (Body::Receiving(wait), Self::Leader(leader)) => leader.on_receiving(core, now, header.from, wait),
-            (Body::Congested, Self::Leader(leader)) => leader.wait_for_a_queue(core, now),
+            (Body::Congested, Self::Leader(leader)) => leader.on_congested(core, now, header.from),
+            // The sender takes this replica for its leader, and would go on waiting for its node's bytes.
+            (Body::Receiving(_), _) => core.send(header.from, Body::StaleTerm),
+            (Body::StaleTerm, _) if core.last_leader == Some(header.from) => core.inflow.is_over = true,
             // A leader asks only while it has a lease, so this request has waited in a queue.
             (Body::Congested, _) if core.last_leader == Some(header.from) && now >= core.follower_lease_end() => {
                 self.note_slow_leader(core, now)
             }
-            (Body::Congested, _) if core.on_congested(now) => self.end_pre_vote(),
+            (Body::Congested, _) if core.on_congested(now) => {
+                if core.last_leader == Some(header.from) {
+                    core.inflow.warned_at = Some(now);
+                }
+                self.end_pre_vote()
+            }
             (Body::ShutdownAck, Self::Follower(follower)) => follower.has_shutdown_ack = true,
             (Body::Draining { progress }, Self::Follower(follower)) => follower.leaders_progress = Some(progress),
             _ => {}
@@ -242,6 +248,14 @@ impl Role {
         }
     }
 
+    /// Begins a campaign that has waited only for a link check, if that has just passed.
+    pub(crate) fn resume_campaign(&mut self, core: &mut RaftCore, now: Time) {
+        let is_free = matches!(self, Self::Follower(Follower { leader: None, .. }));
+        if is_free && core.checker.frees_campaign(now, core.campaign_at) {
+            self.campaign(core, now, true);
+        }
+    }
+
     fn review_inflow(&mut self, core: &mut RaftCore, now: Time) {
         if core.review_inflow(now) {
             self.end_pre_vote();
@@ -249,10 +263,10 @@ impl Role {
     }
 
     /// Handles a message of the leader's that has come too late to renew a lease. A backlog of those must not delay a
-    /// better leader, so the replica waits only if it [fails a link test](RaftCore::challenge_self).
+    /// better leader, so the replica waits only while bytes arrive, or it [fails a link check](crate::link_check).
     fn note_slow_leader(&mut self, core: &mut RaftCore, now: Time) {
         core.stall_heard_at = Some(now);
-        if let Some(leader) = core.awaited_leader().filter(|_| !core.tester.has_passed(now, &core.config)) {
+        if let Some(leader) = core.awaited_leader().filter(|_| !core.checker.has_passed_trial(now)) {
             core.send(leader, Body::Receiving(core.config.batch_limit()));
             self.end_pre_vote();
         }
@@ -341,7 +355,7 @@ impl Role {
             if let Some(cause) = leader.cause_for_probation(core, now) {
                 core.probation = Some(Probation::new(now, cause, Sample::of_tail(core)));
             }
-            core.learn(Some(Release(core.log.last())));
+            core.learn(Some(core.own_release()));
             core.await_campaign(now);
         }
         *self = Self::Follower(Follower::default());
@@ -398,6 +412,7 @@ impl Role {
             Some(_) => {}
             // The leader is dead and the longest log is unknown, so every follower starts a pre-vote at once.
             None if release == Release::for_death_notice(core.term()) && core.election.has_yielded => {}
+            None if release == Release::for_death_notice(core.term()) && core.is_aside => core.campaign_after(now),
             None if release == Release::for_death_notice(core.term()) => core.campaign_at = now,
             None => {
                 // Until this term has settled, an earlier leader does not know the fate of its writes.
@@ -426,8 +441,9 @@ impl Role {
             *self = Self::Follower(Follower::default());
             return core.campaign_after(core.election.reprieve.ends_at());
         }
-        if pre {
-            core.challenge_self(now);
+        if pre && core.awaits_link_check(now) {
+            *self = Self::Follower(Follower::default());
+            return core.hold_campaign(now);
         }
         let yields_election = pre && core.yields_election(now);
         if yields_election {
@@ -435,7 +451,7 @@ impl Role {
         }
         if yields_election
             || now < core.free_at(pre)
-            || (pre && core.retiring && (!core.is_claimant() || core.log.has_only_settled()))
+            || (pre && core.retiring && (!core.is_claimant() || core.has_nothing_to_save() || core.is_let_go))
             || !core.log.membership().is_voter(core.id)
             || core.is_below_floor()
         {

@@ -94,18 +94,20 @@ impl Releases {
         }
     }
 
-    pub(crate) fn contains(self, release: Release) -> bool {
-        self.latest() == Some(release) || matches!(self, Self::Both { own_end, .. } if own_end == release)
+    fn own_end(self) -> Option<Release> {
+        if let Self::Both { own_end, .. } = self { Some(own_end) } else { None }
     }
 
-    /// Adds `new`, for a replica whose log ends at `end`.
-    pub(crate) fn learn(&mut self, new: Option<Release>, end: Release) {
-        let Some(latest) = self.latest().max(new) else { return };
-        let own_end = match *self {
-            _ if self.contains(end) || new == Some(end) => end,
-            Self::Both { own_end, .. } => own_end,
-            _ => latest,
-        };
+    /// The release that shows a log which ends at `last` to hold its whole term.
+    pub(crate) fn held_by(self, last: Position) -> Option<Release> {
+        self.latest().into_iter().chain(self.own_end()).find(|it| it.is_held_by(last))
+    }
+
+    /// Adds `new`, for a replica whose log ends at `last`.
+    pub(crate) fn learn(&mut self, new: Option<Release>, last: Position) {
+        let Some(latest) = self.latest().into_iter().chain(new).max_by_key(Release::worth) else { return };
+        let held = self.held_by(last).into_iter().chain(new.filter(|it| it.is_held_by(last)));
+        let own_end = held.max_by_key(Release::worth).or(self.own_end()).unwrap_or(latest);
         *self = if own_end == latest { Self::Latest(latest) } else { Self::Both { latest, own_end } };
     }
 }

@@ -13,21 +13,25 @@
 //! | Module | What it has |
 //! |---|---|
 //! | `users` | A cluster's [`Users`], which are part of its placement |
+//! | `listing` | Those users as text, for an operator to read and edit |
 //! | `user` | One [`User`]: flags, passwords and selectors |
 //! | `selector` | A [`Selector`]: the keys and channels that some commands may use |
 //! | `patterns` | A selector's patterns, and the search among them |
 //! | `commands` | The rules about commands and their categories |
 
+mod access;
 mod commands;
 mod hash;
+mod listing;
 mod patterns;
 mod selector;
 mod user;
 mod users;
 
+pub use self::access::KeyAccess;
 pub use self::commands::{AnyCommand, CATEGORIES, Catalog, CommandFacts};
 pub use self::hash::PasswordHash;
-pub use self::selector::{KeyAccess, Selector};
+pub use self::selector::Selector;
 pub use self::user::User;
 pub use self::users::{ADMIN, DEFAULT, Entry, MAX_NAME_BYTES, Users, UsersChange, check_name};
 

@@ -4,31 +4,12 @@ use edkv_store::Work;
 
 use crate::commands::CommandRules;
 use crate::patterns::{Pattern, Patterns};
-use crate::{Catalog, CommandFacts, Problem, SYNTAX, as_word};
+use crate::{Catalog, CommandFacts, KeyAccess, Problem, SYNTAX, as_word};
 
 const AFTER_ALL_KEYS: Problem = "Adding a pattern after the * pattern (or the 'allkeys' flag) is not valid and does not \
     have any effect. Try 'resetkeys' to start with an empty list of patterns";
 const AFTER_ALL_CHANNELS: Problem = "Adding a pattern after the * pattern (or the 'allchannels' flag) is not valid and \
     does not have any effect. Try 'resetchannels' to start with an empty list of channels";
-
-/// What a command does with a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum KeyAccess {
-    /// Shows only the key's existence, type or size. A right to read or to write will do.
-    Any,
-    /// Shows the value.
-    Read,
-    /// Changes the value.
-    Write,
-    /// Shows and changes the value.
-    ReadWrite,
-}
-
-impl KeyAccess {
-    pub(crate) fn includes(self, needed: Self) -> bool {
-        self == needed || self == Self::ReadWrite || needed == Self::Any
-    }
-}
 
 /// Commands, with the keys and channels that they may use. The default allows nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -15,13 +15,14 @@ mod gauges;
 mod huge;
 mod pages;
 mod resident;
+mod statm;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::c_long;
 use std::sync::atomic::Ordering;
 
-use libmimalloc_sys::{mi_malloc, mi_option_set, mi_option_t, mi_realloc, mi_version, mi_zalloc};
+use libmimalloc_sys::{mi_malloc, mi_option_set, mi_option_t, mi_realloc, mi_thread_init, mi_version, mi_zalloc};
 use mimalloc::MiMalloc;
 
 pub use self::cache::bypass as bypass_cache;
@@ -86,7 +87,16 @@ fn count(allocating: usize, freeing: usize) {
     }
     UNCOUNTED.set((0, 0));
     GAUGES.heap.fetch_add(allocated as i64 - freed as i64, Ordering::Relaxed);
+    enrol_thread();
     resident::make_room(allocated as u64, allocating >= MAX_UNCOUNTED);
+}
+
+/// mimalloc learns of a thread at its first allocation there, and reuses no block that an unknown thread frees in a full
+/// run. The garbage thread only frees, and the cache may serve the few allocations of its start.
+#[expect(unsafe_code, reason = "mimalloc has no safe wrapper of this")]
+fn enrol_thread() {
+    // SAFETY: it has no preconditions, and returns at once for a thread that mimalloc knows.
+    unsafe { mi_thread_init() }
 }
 
 // SAFETY: a block's layout tells whether it is mimalloc's or of `pages`. A plain one has all of `block_bytes`, so it fits any plain layout of its size
@@ -174,10 +184,10 @@ pub fn tune() -> Allocator {
         mi_option_set(RECLAIM_ON_FREE, NEVER);
     }
     huge::only_on_request();
-    resident::open();
+    statm::open();
     Allocator {
         gauges: &GAUGES,
-        resident_bytes: resident::bytes,
+        resident_bytes: statm::bytes,
         release: resident::release,
         trim: resident::trim,
         set_loading: huge::set_loading,
@@ -238,6 +248,23 @@ mod tests {
         let small = std::thread::spawn(|| (1..=2048).map(|words| vec![1_u64; words]).collect::<Vec<_>>());
         let is_misplaced = |block: &&Vec<u64>| places.iter().any(|place| place.contains(&block.as_ptr().addr()));
         assert_eq!(small.join().unwrap().iter().filter(is_misplaced).count(), 0);
+    }
+
+    #[test]
+    #[expect(unsafe_code, reason = "mimalloc has no safe wrapper of this")]
+    fn what_a_thread_frees_is_reused_although_that_thread_never_allocates() {
+        let allocate = |count| (0..count).map(|_| vec![1_u8; 3584]).collect::<Vec<_>>();
+        let mut blocks = allocate(8000);
+        let places: std::collections::HashSet<_> = blocks.iter().map(|it| it.as_ptr().addr()).collect();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                // SAFETY: it has no preconditions. It leaves the thread as if the cache had served its start.
+                unsafe { libmimalloc_sys::mi_thread_done() };
+                blocks.iter_mut().step_by(2).for_each(|block| *block = Vec::new());
+            });
+        });
+        let reused = allocate(4000).iter().filter(|it| places.contains(&it.as_ptr().addr())).count();
+        assert!(reused > 2000, "{reused} of 4000");
     }
 
     /// A block reused for a size that it cannot hold, or handed out twice, would corrupt another block's bytes.

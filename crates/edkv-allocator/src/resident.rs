@@ -7,11 +7,10 @@
 //!
 //! Nothing here allocates.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::sync::{Mutex, OnceLock};
 
+use super::statm::bytes;
 use super::{GAUGES, cache, huge, pages};
 
 /// A process that a release has left at its ceiling releases again after allocating one part in so many of the ceiling.
@@ -24,21 +23,6 @@ const KEPT_DIVISOR: u64 = 4;
 static HEADROOM: AtomicI64 = AtomicI64::new(0);
 /// mimalloc lets one thread release at a time, and returns at once to any other.
 static RELEASING: Mutex<()> = Mutex::new(());
-static STATM: OnceLock<File> = OnceLock::new();
-
-/// Without this, or without `/proc`, the process counts as holding nothing.
-pub(super) fn open() {
-    _ = File::open("/proc/self/statm").map(|file| STATM.set(file));
-}
-
-pub(super) fn bytes() -> u64 {
-    let read = || {
-        let mut line = [0; 128];
-        let len = STATM.get()?.read_at(&mut line, 0).ok()?;
-        str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()
-    };
-    read().map_or(0, |pages| pages * rustix::param::page_size() as u64)
-}
 
 /// Call before allocating `size` bytes. Unless it `may_wait`, the thread goes ahead of a release that is under way.
 #[inline(never)]

@@ -7,6 +7,7 @@ use edkv_wire::resp::{ProtocolError, Reply, Stop, Token, Tokens, encode_request}
 use edkv_wire::{ErrorReply, Receipt};
 use tokio::sync::oneshot;
 
+use crate::ids::SentId;
 use crate::scope::Ticket;
 use crate::{Error, Response};
 
@@ -211,6 +212,8 @@ pub(crate) struct Call {
     pub(crate) number: u64,
     /// The call is not sent until this call of the shard's other queue has ended, and those on its slot before it.
     pub(crate) held_for: Option<u64>,
+    /// `Some` once a durable write has been sent with an id.
+    pub(crate) id: Option<Box<SentId>>,
 }
 
 impl Call {
@@ -221,18 +224,23 @@ impl Call {
         caller: oneshot::Sender<Outcome>,
         ticket: Option<Ticket>,
     ) -> Self {
-        Self { request, shard, deadline, caller, ticket, number: 0, held_for: None }
+        Self { request, shard, deadline, caller, ticket, number: 0, held_for: None, id: None }
+    }
+
+    /// Whether the call only [asks](crate::ids) what has become of its write.
+    pub(crate) fn is_question(&self) -> bool {
+        self.id.as_ref().is_some_and(|id| id.doubt.is_some())
     }
 
     pub(crate) fn writes(&self) -> bool {
-        self.request.access == Access::Write
+        self.request.access == Access::Write && !self.is_question()
     }
 
     /// Whether this call reads or writes the key of `other`.
     pub(crate) fn uses_key_of(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.request, &other.request);
         let may_share_key = ours.covers_slot || theirs.covers_slot || ours.key() == theirs.key();
-        ours.slot == theirs.slot && ours.access != Access::Shard && may_share_key
+        ours.slot == theirs.slot && ours.access != Access::Shard && may_share_key && !self.is_question()
     }
 
     /// The approximate memory that the call holds.

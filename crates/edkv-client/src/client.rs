@@ -16,7 +16,7 @@ use crate::publisher::Publisher;
 use crate::replicas::Pools;
 use crate::router::{Cluster, MAX_WAITING_LINKS, Map, Router, WriteId};
 use crate::scope::Ticket;
-use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver, seeds};
+use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, Zones, driver, seeds, zones};
 
 /// How long a receipt's shard may be missing from the map before the leaders are asked, and how often the client looks.
 const NEW_SHARD_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(2));
@@ -228,6 +228,12 @@ impl Client {
     /// Every node that the client knows of.
     pub fn nodes(&self) -> Vec<NodeInfo> {
         self.0.router.lock().map().nodes()
+    }
+
+    /// Asks a node of each zone which zones lead the slots now. Each call opens connections, so keep the answer, and ask
+    /// again about once a second. Fails with [`Error::Connect`] if no node answers.
+    pub async fn zones(&self) -> Result<Zones, Error> {
+        zones::fetch(self, &self.0.seeds).await
     }
 
     /// A sync whose `timeout` has run since `began`.

@@ -118,7 +118,8 @@ pub trait ReadCommands {
 }
 
 /// The writes of a [`Client`](crate::Client) and a [`Scope`](crate::Scope), beyond put and delete. A write that gets no
-/// answer fails as [`Error::Unknown`], and is never sent again: its condition could fail against its own effect.
+/// answer is never sent again: its condition could fail against its own effect. It fails as [`Error::Unknown`], unless it is
+/// durable, and its shard can say in time what has become of it.
 ///
 /// A condition that fails has read the key, and the answer's receipt covers that read.
 pub trait WriteCommands: ReadCommands {

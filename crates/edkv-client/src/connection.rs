@@ -7,8 +7,9 @@ use std::time::Instant;
 
 use edkv_secure::{Credentials, Stream, names};
 use edkv_wire::resp::{Reply, Stop, Tokens, encode_request};
+use edkv_wire::standby::RoleId;
 use edkv_wire::status::NodeStatus;
-use edkv_wire::{ErrorReply, NO_ROOM_FOR_CLIENTS, NodeInfo, OPERATOR_GREETING, ShardInfo};
+use edkv_wire::{ErrorReply, NO_ROOM_FOR_CLIENTS, NodeInfo, OPERATOR_GREETING, ShardInfo, Version};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -20,8 +21,18 @@ const MAX_REPLY_BYTES: usize = 512 << 20;
 /// The minimum free buffer space for a read.
 const READ_BYTES: usize = 16 << 10;
 
+/// A node of 0.1.0 lacks `ED.CLIENT`, and learns the client's release from `ED.FAMILIES`.
+const GREETING: [&[&str]; 6] = [
+    &["ED.HOLD", "0"],
+    &["ED.IDS"],
+    &["ED.TICKET"],
+    &["ED.DEADLINE"],
+    &["ED.FAMILIES"],
+    &["ED.CLIENT", env!("CARGO_PKG_VERSION")],
+];
+
 static IS_OPERATOR: AtomicBool = AtomicBool::new(false);
-static NAME: OnceLock<&str> = OnceLock::new();
+static LINK: OnceLock<RoleId> = OnceLock::new();
 
 /// Has this process's connections ask for the few places that a node at its limit of clients keeps for operators. This
 /// is for the command line. An application that took those places would lock the operator out.
@@ -30,10 +41,11 @@ pub fn connect_as_operator() {
     IS_OPERATOR.store(true, Relaxed);
 }
 
-/// Gives `name` to each connection that a [`Client`](crate::Client) of this process opens from now on. Only the first call counts.
+/// Has each connection that a [`Client`](crate::Client) of this process opens from now on name `link`, so that only the standby
+/// with that link takes its writes. This is for `edkv import`. Only the first call counts.
 #[doc(hidden)]
-pub fn name_connections(name: &'static str) {
-    NAME.get_or_init(|| name);
+pub fn link_connections(link: RoleId) {
+    LINK.get_or_init(|| link);
 }
 
 /// A connection to one node, for one request at a time, with no routing, retries or timeouts. Use it to query that
@@ -64,6 +76,8 @@ pub(crate) struct Greeting {
     pub(crate) cluster_ids: Vec<u64>,
     pub(crate) ticket: Option<Ticket>,
     pub(crate) deadline: Option<Deadline>,
+    /// Whether the cluster's version has [ids of writes](crate::ids).
+    pub(crate) keeps_ids: bool,
 }
 
 pub(crate) fn parse_id(text: &str) -> Option<u64> {
@@ -82,16 +96,18 @@ impl Connection {
     }
 
     /// Like [`open`](Self::open), but dials `route`. The node's certificate must still match `address`.
-    pub(crate) async fn open_by(address: &str, route: &str, credentials: &Credentials) -> io::Result<Self> {
+    pub async fn open_by(address: &str, route: &str, credentials: &Credentials) -> io::Result<Self> {
         Self::open_over(address, names::connect(route).await?, credentials).await
     }
 
     /// Like [`open`](Self::open), over a TCP connection that is already open.
     pub(crate) async fn open_over(address: &str, tcp: TcpStream, credentials: &Credentials) -> io::Result<Self> {
         let mut connection = Self::log_in(address, tcp, credentials).await?;
-        if let Some(name) = NAME.get() {
-            // Unlike `CLIENT SETNAME`, this needs no right.
-            connection.call(&["HELLO", "2", "SETNAME", name]).await?;
+        if let Some(link) = LINK.get() {
+            connection.call(&["ED.HOLD", "0"]).await?;
+            if let Reply::Error(error) = connection.call(&["ED.LINK", &link.to_string()]).await? {
+                return Err(io::Error::other(format!("ED.LINK was answered with \"{error}\"")));
+            }
         }
         Ok(connection)
     }
@@ -117,6 +133,17 @@ impl Connection {
             return Err(io::Error::other(error));
         }
         Ok(connection)
+    }
+
+    /// Whether no network can read the connection: it has TLS, or its other end is at a loopback address.
+    pub fn is_private(&self) -> io::Result<bool> {
+        self.stream.is_private()
+    }
+
+    /// The socket, for a peer that goes on in another protocol. Every reply must have been read.
+    #[doc(hidden)]
+    pub fn into_stream(self) -> Stream {
+        self.stream
     }
 
     /// Sends a command and reads its reply, which may be an error.
@@ -176,6 +203,16 @@ impl Connection {
         self.ask(&["ED.HOT", &count.to_string()], |reply| serde_json::from_slice(reply.as_bytes()?).ok()).await
     }
 
+    /// The kinds of keys that take the most of the node's memory.
+    pub async fn prefixes(&mut self) -> io::Result<edkv_wire::prefixes::Prefixes> {
+        self.ask(&["ED.PREFIXES"], |reply| serde_json::from_slice(reply.as_bytes()?).ok()).await
+    }
+
+    /// The node's slow log, newest first.
+    pub async fn slow_requests(&mut self) -> io::Result<Vec<edkv_wire::slow::SlowRequest>> {
+        self.ask(&["ED.SLOW"], |reply| serde_json::from_slice(reply.as_bytes()?).ok()).await
+    }
+
     /// The id of the node's cluster. `None` if the node is in no cluster yet.
     pub async fn cluster_id(&mut self) -> io::Result<Option<u64>> {
         Ok(self.call(&["ED.ID"]).await?.as_str().and_then(parse_id))
@@ -190,15 +227,14 @@ impl Connection {
     /// connection.
     pub(crate) async fn greet(&mut self) -> io::Result<Greeting> {
         let (mut requests, asked) = (Vec::new(), Instant::now());
-        for request in [&["ED.HOLD", "0"][..], &["ED.IDS"], &["ED.TICKET"], &["ED.DEADLINE"], &["ED.FAMILIES"]] {
-            encode_request(&mut requests, request);
-        }
-        match &self.pipeline(&requests, 5).await?[..] {
+        GREETING.iter().for_each(|request| encode_request(&mut requests, request));
+        match &self.pipeline(&requests, GREETING.len()).await?[..] {
             [Reply::Error(error), ..] => Err(io::Error::other(format!("ED.HOLD was answered with \"{error}\""))),
             replies => Ok(Greeting {
                 cluster_ids: parse_ids(&replies[1]),
                 ticket: Ticket::parse(&replies[2]),
                 deadline: replies[3].as_int().map(|node_ms| Deadline::new(node_ms, asked, Instant::now())),
+                keeps_ids: replies[5].as_int().is_some_and(|version| Version(version) >= Version::FOURTH),
             }),
         }
     }

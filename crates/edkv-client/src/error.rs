@@ -33,7 +33,7 @@ pub enum Error {
     /// The request is invalid, and would fail again. Nothing changed.
     #[error(transparent)]
     Rejected(ErrorReply),
-    /// No seed answered [`Client::connect`](crate::Client::connect).
+    /// No node answered [`Client::connect`](crate::Client::connect) or [`Client::zones`](crate::Client::zones).
     #[error("cannot reach the cluster: {0}")]
     Connect(String),
 }

@@ -34,6 +34,7 @@ mod driver;
 mod durably;
 mod error;
 mod feed;
+mod ids;
 mod options;
 mod owners;
 mod publisher;
@@ -41,11 +42,12 @@ mod replicas;
 mod router;
 mod scope;
 mod seeds;
+mod zones;
 
 pub use answer::{Answer, Fate, Pending, Response};
 pub use client::{Client, Put};
 pub use commands::{Command, Nearby, Position, ReadCommands, WriteCommands};
-pub use connection::{Connection, connect_as_operator, name_connections};
+pub use connection::{Connection, connect_as_operator, link_connections};
 pub use durably::Reads;
 pub use edkv_secure::{Authorities, Connector, Credentials, Password};
 pub use edkv_wire::resp::Reply;
@@ -57,6 +59,7 @@ pub use feed::{
 pub use options::Options;
 pub use replicas::Replicas;
 pub use scope::Scope;
+pub use zones::Zones;
 
 /// Compiles the guide's Rust recipes.
 #[cfg(doctest)]

@@ -49,14 +49,20 @@ impl Client {
 
     /// The highest number of any shard, as the leaders say.
     pub(crate) async fn last_shard(&self) -> Result<u32, Error> {
-        let (map, ask, mut last) = (self.slots(), |slots: Slots| (self.owner_in(&slots), slots), 0);
+        Ok(self.owners().await?.last().map_or(0, |owner| owner.shard))
+    }
+
+    /// Every shard, in order, as the leaders say.
+    pub(crate) async fn owners(&self) -> Result<Vec<Owner>, Error> {
+        let (map, ask, mut owners) = (self.slots(), |slots: Slots| (self.owner_in(&slots), slots), Vec::new());
         let mut asked = Vec::from_iter(map.shards().map(|shard| ask(map.slots_of(shard))));
         while let Some((owner, slots)) = asked.pop() {
             let owner = owner.await?;
-            last = last.max(owner.shard);
             asked.extend(owner.rest_of(&slots).map(ask));
+            owners.push(owner);
         }
-        Ok(last)
+        owners.sort_by_key(|owner| owner.shard);
+        Ok(owners)
     }
 
     /// Makes `call` with a key of each shard, and returns each result with the key's owner afterwards. The calls for the

@@ -10,7 +10,7 @@ use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::order::{self, AppliedOrder, OrderName};
-use crate::{Error, Node, NodeEntry, NodeState, Placement};
+use crate::{Error, Node, NodeEntry, NodeState, Placement, Settings};
 
 /// A requested change to the cluster. Nodes are named by id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub enum AdminOp {
     },
     /// Sets [`Placement::pace`].
     Pace(u32),
-    /// Changes a setting: see [`Settings::with`](crate::Settings::with).
+    /// Changes a setting: see [`Settings::with`].
     Set {
         /// The setting.
         name: String,
@@ -61,6 +61,10 @@ pub enum AdminOp {
     Users(UsersChange),
     /// Orders the split that would have a new shard begin at this slot. The shard may decline.
     Split(u16),
+    /// Changes whose writes the cluster takes.
+    Role(crate::RoleChange),
+    /// Changes the cluster's ties to its source or its standby.
+    Region(crate::regions::RegionChange),
 }
 
 /// Why an admin operation was refused.
@@ -104,10 +108,16 @@ impl Placement {
             AdminOp::Replace { old, new } => draft.add(new).and_then(|()| draft.remove(old))?,
             AdminOp::Home { shards, zone } => draft.set_home(shards, zone)?,
             AdminOp::Pace(pace) => draft.pace = *pace,
-            AdminOp::Set { name, value } => draft.set(name, value)?,
+            AdminOp::Set { name, value } => {
+                self.settings.regions.check_own_setting(name).and_then(|()| draft.set(name, value))?
+            }
             AdminOp::Finalize { version, nodes } => draft.finalize(*version, nodes)?,
-            AdminOp::Users(change) => draft.change_users(change)?,
+            AdminOp::Users(change) => {
+                self.settings.regions.check_own_users(change).and_then(|()| draft.change_users(change))?
+            }
             AdminOp::Split(at) => draft.order_split(*at)?,
+            AdminOp::Role(change) => crate::role::change(&mut draft, change)?,
+            AdminOp::Region(change) => crate::regions::change(&mut draft, change)?,
         }
         let needed = draft.settings.version();
         if needed > draft.cluster_version {
@@ -130,17 +140,21 @@ impl Placement {
         }))
     }
 
-    fn set(&mut self, name: &str, value: &str) -> Result<(), BadAdminOp> {
+    pub(crate) fn set(&mut self, name: &str, value: &str) -> Result<(), BadAdminOp> {
         let settings = self.settings.with(name, value)?;
-        let is_set_again = name == crate::Settings::DURABLE_KEYS && self.cluster_version >= Version::THIRD;
-        if settings.durable_keys != self.settings.durable_keys || (is_set_again && self.may_be_outranked()) {
+        if name == Settings::DURABILITY && settings.is_remote() && settings.regions.standby.is_none() {
+            return refuse("durability remote needs a standby that has a whole copy; see `edkv init --follow`".into());
+        }
+        let is_of_rule = [Settings::DURABLE_KEYS, Settings::DURABILITY].contains(&name);
+        let is_set_again = is_of_rule && self.cluster_version >= Version::THIRD;
+        if (is_of_rule && settings != self.settings) || (is_set_again && self.may_be_outranked()) {
             self.durable_keys_version = self.version + 2;
         }
         self.settings = settings;
         Ok(())
     }
 
-    fn change_users(&mut self, change: &UsersChange) -> Result<(), BadAdminOp> {
+    pub(crate) fn change_users(&mut self, change: &UsersChange) -> Result<(), BadAdminOp> {
         if self.cluster_version < Version::THIRD {
             let needed = Version::THIRD;
             return refuse(format!("users need cluster version {needed}; run `edkv upgrade finalize`"));

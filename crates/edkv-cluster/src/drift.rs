@@ -24,7 +24,9 @@ impl ClusterFile {
             );
         }
         compare("`replicas`", &self.replicas.to_string(), &placement.copies().to_string(), fixed);
-        for ((name, in_file), in_force) in self.settings().list().iter().zip(placement.settings.list().values()) {
+        // A file cannot have this one, which needs a standby.
+        let settings = crate::Settings { durability: placement.settings.durability, ..self.settings() };
+        for ((name, in_file), in_force) in settings.list().iter().zip(placement.settings.list().values()) {
             compare(&format!("`{name}`"), in_file, in_force, &format!("`edkv config set {name}` changes it"));
         }
 

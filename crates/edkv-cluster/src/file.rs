@@ -9,7 +9,7 @@ use std::{fs, io};
 use edkv_wire::EventClasses;
 use serde::{Deserialize, Serialize};
 
-use crate::{Balance, ClusterId, Feed, KeyPatterns, KeyPrefixes, Settings, Timing, Window, size};
+use crate::{Balance, ClusterId, Feed, KeyPatterns, KeyPrefixes, Settings, StepAside, Timing, Window, size};
 
 /// Why a cluster file was refused.
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +64,9 @@ pub struct ClusterFile {
     #[serde(default = "Settings::usual_write_off_after", with = "crate::duration::optional")]
     #[serde(skip_serializing_if = "ClusterFile::is_usual_write_off_after")]
     pub write_off_after: Option<Duration>,
+    /// See [`Settings::volume_rollbacks`].
+    #[serde(default, skip_serializing_if = "crate::Rollbacks::are_possible")]
+    pub volume_rollbacks: crate::Rollbacks,
     /// See [`Settings::durable_keys`].
     #[serde(default, skip_serializing_if = "KeyPatterns::is_off")]
     pub durable_keys: KeyPatterns,
@@ -77,6 +80,9 @@ pub struct ClusterFile {
     /// See [`Settings::notify_keyspace_events`].
     #[serde(default, skip_serializing_if = "EventClasses::is_off")]
     pub notify_keyspace_events: EventClasses,
+    /// See [`Settings::step_aside`].
+    #[serde(default, skip_serializing_if = "StepAside::is_default")]
+    pub step_aside: StepAside,
     /// How much a shard may acknowledge ahead of replication.
     #[serde(default)]
     pub window: Window,
@@ -149,14 +155,20 @@ impl ClusterFile {
             move_rate,
             repair_after,
             write_off_after,
+            volume_rollbacks: self.volume_rollbacks,
             durable_keys,
             feed_keys: self.feed_keys.clone(),
             replica_max_age,
             notify_keyspace_events,
+            step_aside: self.step_aside,
             window,
             timing,
             feed,
             balance,
+            durability: Default::default(),
+            archive: Default::default(),
+            role: None,
+            regions: Default::default(),
         }
     }
 

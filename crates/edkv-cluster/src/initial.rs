@@ -15,8 +15,8 @@ use edkv_wire::{SlotMap, Version};
 
 use crate::{ClusterFile, ClusterId, Node, Placement, ShardPlacement};
 
-/// The default pace. With two, one replica is copied while another is being handed over.
-const INITIAL_PACE: u32 = 2;
+/// The default pace. A move spends most of its time on changes of membership, so several are needed to keep a copy going.
+const INITIAL_PACE: u32 = 8;
 
 /// Over how many nodes of each other zone a node's leaders can fail over. Each one more costs a node up to two peers
 /// in each of those zones. See journal/853-where-a-dead-nodes-leaders-go.md.

@@ -27,6 +27,7 @@
 //! ```
 
 mod admin_op;
+pub mod archive;
 mod balance;
 mod drift;
 mod duration;
@@ -40,7 +41,9 @@ mod order;
 mod placement;
 mod plan;
 mod recovery;
+pub mod regions;
 mod repair;
+pub mod role;
 mod settings;
 mod shares;
 mod size;
@@ -60,7 +63,8 @@ pub use order::{AppliedOrder, OrderName};
 pub use placement::{ClusterId, Floor, Node, NodeState, Placement, RemovedNode, ShardPlacement};
 pub use recovery::{Founding, History, Overtaken, RecoveryStep};
 pub use repair::{Health, NodeHealth, RepairState};
-pub use settings::{Feed, Settings, Timing, Window};
+pub use role::RoleChange;
+pub use settings::{Durability, Feed, Rollbacks, Settings, StepAside, Timing, Window};
 pub use split::{Origin, SplitOrder};
 pub use update::Update;
 pub use validate::{MAX_SHARDS, is_name};

@@ -13,9 +13,11 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 
 use edkv_acl::Users;
+use edkv_wire::standby::RoleId;
 use edkv_wire::{META_GROUP, SlotMap, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::regions::SourceRules;
 use crate::{AppliedOrder, Founding, History, Homes, NodeEntry, Origin, Settings, SplitOrder};
 
 /// An id that `edkv init` or `edkv recover` chose. It names a cluster, or a history of some of its groups.
@@ -271,6 +273,7 @@ impl Placement {
     /// This placement, for a new cluster with the id `id`.
     pub fn with_id(mut self, id: ClusterId) -> Self {
         self.shards.iter_mut().chain([&mut self.meta_group]).for_each(|placed| placed.history = History::of(id, 0));
+        self.settings.role = self.settings.role.map(|_| crate::role::first_order(id));
         Self { cluster_id: id, ids: vec![id], ..self }
     }
 
@@ -294,11 +297,6 @@ impl Placement {
     /// Whether a node with this id has been removed.
     pub fn has_removed(&self, id: &str) -> bool {
         self.removed.iter().any(|node| node.id == id)
-    }
-
-    /// Whether no node has, or has had, this id.
-    pub fn is_stranger(&self, id: &str) -> bool {
-        self.node_named(id).is_none() && !self.has_removed(id)
     }
 
     /// The number for the next node to be added.
@@ -387,5 +385,57 @@ impl Placement {
 
     pub(crate) fn has_active_node(&self, zone: &str) -> bool {
         self.nodes.iter().any(|node| node.zone == zone && node.is_active())
+    }
+}
+
+/// The cluster among [its regions](crate::regions).
+impl Placement {
+    /// Every id by which a client may name this cluster, oldest first. A client takes the last, and uses no node that lacks
+    /// it. So a primary's clients use neither its standby nor a deposed primary, and move to a promoted standby for good.
+    pub fn ids_for_clients(&self) -> Vec<ClusterId> {
+        let regions = &self.settings.regions;
+        let stop = self.settings.role.filter(|_| regions.is_deposed).map(|order| order.next_link().unwrap_or(order.id));
+        match regions.followed().map(|source| source.link).or(stop) {
+            Some(only) => self.with_later_ids(&[only]),
+            None => self.with_later_ids(&regions.ancestry),
+        }
+    }
+
+    /// Whether nodes keep memory in reserve for durable keys. A build from before version 4 could not read their reports.
+    pub fn has_memory_reserve(&self) -> bool {
+        self.cluster_version >= Version::FOURTH
+            && !(self.settings.durable_keys.is_off() && self.users.durable_names().is_empty())
+    }
+
+    /// Those and the cluster's [own ids](Self::ids). The last is the one that a new client takes.
+    pub fn all_ids(&self) -> Vec<ClusterId> {
+        let for_clients = self.ids_for_clients();
+        self.ids.iter().filter(|id| !for_clients.contains(id)).chain(&for_clients).copied().collect()
+    }
+
+    pub(crate) fn with_later_ids(&self, first: &[RoleId]) -> Vec<ClusterId> {
+        let later = self.ids.iter().skip(self.settings.regions.replaced_ids as usize).copied();
+        first.iter().map(|id| ClusterId(id.0.get())).chain(later).collect()
+    }
+
+    /// The id of this cluster's present or last time as primary.
+    pub fn reign(&self) -> RoleId {
+        let regions = &self.settings.regions;
+        regions.ancestry.last().copied().unwrap_or(RoleId::from_entropy(self.first_id().0))
+    }
+
+    /// What this cluster's standby copies of it.
+    pub fn rules_for_standby(&self) -> SourceRules {
+        SourceRules::of(self)
+    }
+
+    /// See [`SourceRules::stamp`].
+    pub fn stamp(&self) -> (u32, u64) {
+        (self.foundings.len() as u32, self.version)
+    }
+
+    /// Has clients see `ids`, and then those of later recoveries.
+    pub(crate) fn set_ancestry(&mut self, ids: Vec<RoleId>) {
+        (self.settings.regions.ancestry, self.settings.regions.replaced_ids) = (ids, self.ids.len() as u32);
     }
 }

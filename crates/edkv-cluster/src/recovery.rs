@@ -202,11 +202,6 @@ impl Placement {
         self.ancestry().filter_map(shared).max()
     }
 
-    /// The first version of the refounding of `parent` that this placement descends from, if there is one.
-    pub fn first_version_after(&self, parent: ClusterId) -> Option<u64> {
-        self.foundings.iter().find(|it| it.parent == parent).map(|it| it.version + FOUNDING_STEP)
-    }
-
     /// Each cluster that this one descends from, and then itself, with the last version that this placement includes.
     fn ancestry(&self) -> impl Iterator<Item = (ClusterId, u64)> {
         self.foundings.iter().map(|it| (it.parent, it.version)).chain([(self.cluster_id, self.version)])

@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use edkv_wire::standby::RoleOrder;
 use edkv_wire::{EventClasses, Version};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
+use crate::archive::ArchiveSettings;
+use crate::regions::Regions;
 use crate::validate::{invalid, require};
 use crate::{Balance, Error, KeyPatterns, KeyPrefixes, size};
 
@@ -22,6 +25,11 @@ const MIN_SILENCE: Duration = Duration::from_secs(2);
 /// A replica that is being read asks its leader three times within this age.
 const REPLICA_AGES: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(60);
 
+const ROLE: &str = "role";
+const REGIONS: &str = "regions";
+/// The sections that `edkv config` neither lists nor sets.
+const HIDDEN: [&str; 2] = [ROLE, REGIONS];
+
 /// The settings, or sections of settings, that came after the first cluster version. Before its version, such a setting
 /// must keep its default. At its default it is not stored, so that an older build can read the placement.
 const ADDED: &[(&str, Version)] = &[
@@ -32,6 +40,12 @@ const ADDED: &[(&str, Version)] = &[
     ("balance", Version::THIRD),
     ("replica_max_age", Version::THIRD),
     (Settings::KEYSPACE_EVENTS, Version::THIRD),
+    (Settings::DURABILITY, Version::FOURTH),
+    ("volume_rollbacks", Version::FOURTH),
+    ("archive", Version::FOURTH),
+    (ROLE, Version::FOURTH),
+    (REGIONS, Version::FOURTH),
+    ("step_aside", Version::FOURTH),
 ];
 
 /// A cluster's settings. Each has the same name and form as in the cluster file.
@@ -41,7 +55,7 @@ pub struct Settings {
     /// The bytes of data at which a node refuses writes that add more.
     #[serde(with = "size::optional")]
     pub max_memory: Option<u64>,
-    /// The copy rate of one move, in bytes a second.
+    /// The highest copy rate of one move, in bytes a second. Flow control protects the clients at any rate.
     #[serde(with = "size")]
     pub move_rate: u64,
     /// How long a node may be silent before its replicas are rebuilt elsewhere. `None` switches repair off.
@@ -50,6 +64,12 @@ pub struct Settings {
     /// How long a replica may be silent before the others go on without it, even through reboots. `None` means never.
     #[serde(default = "Settings::usual_write_off_after", with = "crate::duration::optional")]
     pub write_off_after: Option<Duration>,
+    // "possible" by default. "never" gains shards that serve after a power cut from which a machine does not return. It is not
+    // the default because one restored volume can then lose synced puts. Set it where nobody and nothing restores a volume.
+    // See journal/3161-two-sound-disks.md.
+    /// The operator's statement on whether a node can ever start on an earlier state of its volume.
+    #[serde(default)]
+    pub volume_rollbacks: Rollbacks,
     // Off by default. Gains replies that no failover can erase, with any Redis library. Off because a write to such a
     // key waits for a follower, and only the operator knows which keys are worth that. Set it for the keys that money
     // rests on. See journal/711-durable-keys.md.
@@ -69,6 +89,9 @@ pub struct Settings {
     /// The keyspace events that nodes send.
     #[serde(default)]
     pub notify_keyspace_events: EventClasses,
+    /// When a sick node hands its shards to sounder nodes.
+    #[serde(default)]
+    pub step_aside: StepAside,
     /// How much a shard may acknowledge ahead of replication.
     pub window: Window,
     /// The lease and the heartbeat interval.
@@ -79,24 +102,94 @@ pub struct Settings {
     /// Balancing by load.
     #[serde(default)]
     pub balance: Balance,
+    // `region` by default. `remote` gains that no confirmed write is lost with a region. Off because it needs a standby, and
+    // each confirmation then crosses to that and fails without it. Turn it on if a lost charge is worse than a late one. See
+    // journal/3080-durability-remote.md.
+    /// Where a write must be before it counts as durable.
+    #[serde(default)]
+    pub durability: Durability,
+    /// The archive. The cluster file lacks this section.
+    #[serde(default)]
+    pub archive: ArchiveSettings,
+    /// The cluster's role, unless it has always been a primary. Only an [`AdminOp::Role`](crate::AdminOp::Role) changes it, and
+    /// `edkv config` does not list it. It is stored here because no other part of a placement can gain a field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<RoleOrder>,
+    /// The cluster's source or standby, which is hidden in the same way.
+    #[serde(default, skip_serializing_if = "Regions::is_empty")]
+    pub regions: Regions,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
             max_memory: None,
-            move_rate: 25 * bytesize::MIB,
+            move_rate: bytesize::GIB,
             repair_after: Some(Duration::from_secs(60)),
             write_off_after: Self::usual_write_off_after(),
+            volume_rollbacks: Rollbacks::default(),
             durable_keys: KeyPatterns::default(),
             feed_keys: KeyPrefixes::default(),
             replica_max_age: Self::usual_replica_max_age(),
             notify_keyspace_events: EventClasses::default(),
+            step_aside: StepAside::default(),
             window: Window::default(),
             timing: Timing::default(),
             feed: Feed::default(),
             balance: Balance::default(),
+            durability: Durability::default(),
+            archive: ArchiveSettings::default(),
+            role: None,
+            regions: Regions::default(),
         }
+    }
+}
+
+/// When a sick node hands its shards to sounder nodes. Clients in its zone then put across zones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum StepAside {
+    /// For any fault, even one that slows only syncs.
+    #[default]
+    Always,
+    /// Not for links that slow only syncs.
+    ForPuts,
+    /// A leader is replaced only if it has all but stopped.
+    Never,
+}
+
+impl StepAside {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// A value of [`Settings::durability`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// On a majority of this cluster's zones.
+    #[default]
+    Region,
+    /// There, and on a majority of its standby's zones.
+    Remote,
+}
+
+/// A value of [`Settings::volume_rollbacks`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Rollbacks {
+    /// A disk that has rebooted may be an old copy, and counts only once it has caught up.
+    #[default]
+    Possible,
+    /// A disk that has rebooted counts at once, unless it is known to have lost data.
+    Never,
+}
+
+impl Rollbacks {
+    /// Whether this is the default.
+    pub fn are_possible(&self) -> bool {
+        *self == Self::Possible
     }
 }
 
@@ -168,8 +261,15 @@ impl Feed {
 impl Settings {
     /// The name of [`Self::durable_keys`].
     pub const DURABLE_KEYS: &str = "durable_keys";
+    /// The name of [`Self::durability`].
+    pub const DURABILITY: &str = "durability";
     /// The name of [`Self::notify_keyspace_events`].
     pub const KEYSPACE_EVENTS: &str = "notify_keyspace_events";
+
+    /// Whether [`Self::durability`] is `remote`.
+    pub fn is_remote(&self) -> bool {
+        self.durability == Durability::Remote
+    }
 
     /// The default [`Self::write_off_after`]. See journal/431-writing-off-an-absent-replica.md.
     pub fn usual_write_off_after() -> Option<Duration> {
@@ -188,14 +288,16 @@ impl Settings {
             Value::Table(section) => section.into_iter().map(|(key, it)| (format!("{name}.{key}"), text(it))).collect(),
             value => vec![(name, text(value))],
         };
-        self.to_table().into_iter().flat_map(flatten).collect()
+        self.to_table().into_iter().filter(|(name, _)| !HIDDEN.contains(&name.as_str())).flat_map(flatten).collect()
     }
 
     /// These settings with one changed. `text` is written as in the cluster file, without quotation marks.
     pub fn with(&self, name: &str, text: &str) -> Result<Self, Error> {
         let mut table = self.to_table();
         let setting = match name.split_once('.') {
-            Some((section, key)) => table.get_mut(section).and_then(|section| section.get_mut(key)),
+            Some((section, key)) => {
+                table.get_mut(section).filter(|_| !HIDDEN.contains(&section)).and_then(|section| section.get_mut(key))
+            }
             None => table.get_mut(name).filter(|value| !value.is_table()),
         };
         let names = || self.list().into_keys().collect::<Vec<_>>().join(", ");
@@ -225,6 +327,7 @@ impl Settings {
             ("window.bytes", self.window.bytes == 0),
         ];
         zero.into_iter().try_for_each(|(name, is_zero)| require(!is_zero, name, "must be more than zero"))?;
+        self.archive.validate()?;
         let waits = [
             ("repair_after", self.repair_after),
             ("write_off_after", self.write_off_after),

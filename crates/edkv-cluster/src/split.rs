@@ -43,7 +43,7 @@ impl Placement {
             (_, placed) if placed.history.is_closed() => (shard, "is being recovered"),
             (_, placed) if placed.is_moving() => (shard, "is moving"),
             (_, placed) if placed.history.id.is_none() => (shard, "has had no leader since the upgrade"),
-            _ => return None,
+            _ => (shard, self.settings.regions.hindrance_to_split()?),
         };
         Some(format!("shard {shard} {why}"))
     }

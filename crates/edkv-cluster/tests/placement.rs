@@ -24,7 +24,9 @@ fn cluster(shards: u32, replicas: usize, zone_sizes: &[usize], leader_zones: &[&
         move_rate: ClusterFile::usual_move_rate(),
         balance: Default::default(),
         write_off_after: edkv_cluster::Settings::usual_write_off_after(),
+        volume_rollbacks: Default::default(),
         replica_max_age: edkv_cluster::Settings::usual_replica_max_age(),
+        step_aside: Default::default(),
         durable_keys: Default::default(),
         feed_keys: Default::default(),
         notify_keyspace_events: Default::default(),
@@ -227,7 +229,8 @@ fn an_initial_placement_needs_no_move() {
 
 #[test]
 fn a_drain_moves_leaders_first_within_their_zone_and_at_the_pace() {
-    let initial = Placement::initial(&cluster(24, 3, &[3, 3, 3, 3], &[]));
+    // The node has few replicas, so a higher pace would move them all at once.
+    let initial = Placement { pace: 2, ..Placement::initial(&cluster(24, 3, &[3, 3, 3, 3], &[])) };
     let mut placement = initial.apply(&AdminOp::Drain("a0".to_owned())).unwrap().unwrap();
     let mut were_leaders = Vec::new();
     while let Some(next) = placement.advance(|_, _| true) {

@@ -149,7 +149,7 @@ fn main() {
         cluster.beat();
         took += began.elapsed();
     }
-    assert!(cluster.nodes[0].shards.iter().all(|(shard, _)| shard.replica().is_all_committed()));
+    assert!(cluster.nodes[0].shards.iter().all(|(shard, _)| shard.replica().log().is_all_committed()));
     let (each, bytes) = (took / (rounds * shards), (cluster.sent_bytes - sent_before) / (rounds * shards) as usize);
     println!("{shards} shards, {puts} puts in a round: {each:?} and {bytes} bytes sent for each shard and round");
 }

@@ -13,6 +13,7 @@ use serde_bytes::ByteBuf;
 
 use crate::family::Tally;
 use crate::replica::{DurabilityQuery, DurabilityResult, Now, Shard, Wait};
+use crate::standby::{Proof, Writer};
 
 /// How long a node waits for an answer.
 pub const TIMEOUT: Duration = Duration::from_secs(2);
@@ -98,14 +99,29 @@ impl ScanStep {
     }
 }
 
+/// [`unsettled_for`] a read, which must call this before it lists any key.
+///
+/// Fails where only an ack could settle the keys, and the shard is no primary. A stopped shard gets no ack, and a discard of
+/// its keys would end the wait for one.
+pub fn unsettled_for_read(user: Actor, shard: &Shard, now: Now) -> Result<Option<Receipt>, Refusal> {
+    let unsettled = unsettled_for(user, shard, now);
+    let needs_ack = unsettled.is_some() && shard.is_remote() && shard.proof_for_scans() != Proof::Region;
+    if needs_ack && shard.check_writer(Writer::CLIENT).is_err() { Err(Refusal::WindowFull) } else { Ok(unsettled) }
+}
+
 /// What must be durable before `user` is told of all the keys that `shard` has now, if anything.
 pub fn unsettled_for(user: Actor, shard: &Shard, now: Now) -> Option<Receipt> {
-    let mark = shard.mark(now).ok().filter(|_| !shard.replica().is_all_committed())?;
-    if user.is_durable || shard.store().has_durable_user(user.name) {
-        Some(mark)
-    } else {
-        shard.store().speculative_durable_write().map(|index| Receipt { index, ..mark })
-    }
+    let (committed, mark, store) = (shard.serving(now).ok()?, shard.mark(now).ok()?, shard.store());
+    let speculative = match user.is_durable || store.has_durable_user(user.name) {
+        _ if shard.replica().log().is_all_committed() => None,
+        true => Some(mark),
+        false => store.speculative_durable_write().map(|index| Receipt { index, ..mark }),
+    };
+    // The flag may only mean `READONLY`, and the rule has the durable users too.
+    let user = Actor { is_durable: false, ..user };
+    speculative
+        .or((store.has_durable_keys() && shard.remote().may_show_the_unacked(user, committed.index))
+            .then_some(committed))
 }
 
 impl Answer {
@@ -113,7 +129,7 @@ impl Answer {
     /// lost.
     pub fn settle(&mut self, shard: &mut Shard, now: Now) -> bool {
         let Self::Page(Page { unsettled: Some(receipt), .. }, _) = *self else { return true };
-        match shard.ask(now, &mut Wait::new(DurabilityQuery::Durable(receipt))) {
+        match shard.ask(now, &mut Wait::with_proof(DurabilityQuery::Durable(receipt), shard.proof_for_scans())) {
             Ok(None) => return false,
             Ok(Some(DurabilityResult::Durable(_))) => {}
             _ => *self = Self::Failed,
@@ -133,8 +149,8 @@ impl Page {
         work: &mut Work,
         found: impl FnMut(&[u8]),
     ) -> Result<Self, Refusal> {
+        let unsettled = unsettled_for_read(user, shard, now)?;
         let next: Result<u64, TooMuchWork> = shard.scan(now, cursor, scan, work, found)?.0;
-        let unsettled = unsettled_for(user, shard, now);
         let (has_resumed, last_slot) = (shard.store().resumes(cursor), *shard.slots().end());
         Ok(Self { next: next.ok(), size: shard.count(now)?, has_resumed, unsettled, last_slot })
     }

@@ -6,6 +6,7 @@ use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::bootstrap::Watchword;
+use crate::bundle::Bundling;
 use crate::errand::Letter;
 use crate::framing::{self, BadFrame, HEADER_BYTES, Header, Undecodable};
 use crate::leases::LeaseMessage;
@@ -53,6 +54,8 @@ pub enum Frame {
     Watchwords(Vec<(u32, Watchword)>),
     /// A heartbeat for all the shards that the sender leads, or the grant that answers one.
     Lease(LeaseMessage),
+    /// Makes this connection a strand of a [bundle](crate::bundle).
+    Bundling(Bundling),
 }
 
 impl Frame {

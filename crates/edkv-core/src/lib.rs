@@ -8,7 +8,9 @@
 //! | [`replica`] | Everything about one replica of one shard. Joins `ed-raft`, `edkv-store` and `edkv-log`. |
 //! | [`node`] | A worker's round over its replicas, and their shares of memory. |
 //! | [`leases`] | The one lease between two nodes, under which idle shards sleep. |
+//! | [`vitals`] | Whether the node is sick, and should step aside. |
 //! | [`flow`] | How fast a leader accepts writes and sends them. |
+//! | [`bundle`] | Which of a link's connections carries which bytes. |
 //! | [`rebalance`] | Which replicas a node holds. |
 //! | [`bootstrap`] | How a node becomes a member of a cluster. |
 //! | [`backup`] | How the copies of all shards become one moment. |
@@ -16,12 +18,14 @@
 //! | [`covered`] | Which shards a library may take a node for the master of. |
 //! | [`errand`] | What `SCAN` asks of a shard that another node leads now. |
 //! | [`family`] | Which shards a receipt covers, and how a sync asks them all. |
+//! | [`standby`] | Whose writes a shard takes, and how a cluster is promoted. |
 //! | [`stopping`] | When a node that was told to stop may exit. |
 //! | [`witnesses`] | Whether other nodes have seen more of this node's log than its disk has. |
 //! | [`lost_time`] | Whether other nodes' clocks show that this machine has gone back in time. |
 
 pub mod backup;
 pub mod bootstrap;
+pub mod bundle;
 pub mod covered;
 pub mod errand;
 pub mod family;
@@ -36,7 +40,10 @@ pub mod node;
 pub mod rebalance;
 pub mod recovery;
 pub mod replica;
+pub mod standby;
 pub mod stopping;
+pub mod stragglers;
+pub mod vitals;
 pub mod waiters;
 pub mod witnesses;
 

@@ -120,7 +120,7 @@ impl Witnesses {
     /// Ends the doubt about the disk once leaders have verified every replica. This may block on the disk. Returns
     /// whether any doubt is left.
     pub fn review(&self, host: &impl Host) -> io::Result<bool> {
-        let is_verified = |group| host.with_shard(group, |shard| shard.replica().is_verified()) == Some(true);
+        let is_verified = |group| host.with_shard(group, |shard| shard.replica().status().is_verified()) == Some(true);
         if self.standing.is_in_doubt()
             && self.may_speak(host.now().time)
             && host.placement().groups_on(host.id().0).all(is_verified)

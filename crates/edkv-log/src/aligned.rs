@@ -2,7 +2,7 @@
 
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
-use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
+use rustix::thread::disable_transparent_huge_pages;
 
 /// The most that one write of the log carries, so that a backlog of any size needs no fresh memory.
 pub(crate) const MAX_BYTES: usize = HUGE_PAGE_BYTES;
@@ -26,6 +26,11 @@ impl AlignedBuffer {
         AlignedBuffer { pages: None, is_lasting: true }
     }
 
+    /// Gives the memory back, until the next use.
+    pub(crate) fn release(&mut self) {
+        self.pages = None;
+    }
+
     /// The first `length` bytes, which are zeros until they are changed.
     pub(crate) fn first(&mut self, length: usize) -> &mut [u8] {
         let too_small = self.pages.take_if(|pages| pages.len() < length);
@@ -45,11 +50,13 @@ impl AlignedBuffer {
 /// The kernel pins each page of a write, and describes each to the device, so one huge page is cheaper. A refusal costs
 /// only that time.
 ///
-/// A node turns huge pages off, because a put must never be the first to touch one. They are on for this one touch.
+/// A node may turn huge pages off, because a put must never be the first to touch one. They are on for this one touch.
 fn make_huge(pages: &mut MmapMut) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock();
-    let is_lifted = transparent_huge_pages_are_disabled() == Ok(true) && disable_transparent_huge_pages(false).is_ok();
+    // `prctl` also calls them off in a process that gets those that it asks for, and that setting must stay.
+    let are_off = std::fs::read_to_string("/proc/self/status").is_ok_and(|it| it.contains("THP_enabled:\t0"));
+    let is_lifted = are_off && disable_transparent_huge_pages(false).is_ok();
     _ = pages.advise(Advice::HugePage);
     pages[0] = 0;
     if is_lifted {

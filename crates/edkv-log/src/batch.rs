@@ -3,8 +3,9 @@
 //! An entry is a kind (1 byte), a group (4), a length (4) and that many bytes. A batch holds entries in their on-disk
 //! form, so the thread that fills the batch does the encoding, not the log's thread.
 
+use crate::checkpoint::Checkpoint;
 use crate::file_header::{take_u32, take_u64};
-use crate::{Error, Group, Pieces, Position, Result};
+use crate::{Base, Error, Group, Pieces, Position, Result};
 
 const RECORD: u8 = 1;
 const BEGIN_CHECKPOINT: u8 = 2;
@@ -12,7 +13,9 @@ const FINISH_CHECKPOINT: u8 = 3;
 const FORGET: u8 = 4;
 const CATALOG: u8 = 5;
 const ABANDON_CHECKPOINT: u8 = 6;
-const LAST_KIND: u8 = ABANDON_CHECKPOINT;
+const FINISH_INCREMENT: u8 = 7;
+const CATALOG_WITH_INCREMENTS: u8 = 8;
+const LAST_KIND: u8 = CATALOG_WITH_INCREMENTS;
 
 /// A cleared batch always keeps room for so many entries, if it has that.
 const KEPT_OUTLINES: usize = 16 << 10;
@@ -71,6 +74,14 @@ impl Batch {
         self.push_with(Entry::FinishCheckpoint { group, id, size }, body.as_flattened());
     }
 
+    /// Like [`finish_checkpoint`](Self::finish_checkpoint), for an [increment](crate::Checkpoints::create_increment). That
+    /// replaces the group's previous increment, and the records that it covers. If `base` is no longer the group's, the
+    /// file is deleted instead.
+    pub fn finish_increment(&mut self, group: Group, id: u64, size: u64, base: Base) {
+        let body = [id, size, base.0.run, base.0.id, base.0.size].map(u64::to_le_bytes);
+        self.push_with(Entry::FinishIncrement { group, id, size, base }, body.as_flattened());
+    }
+
     /// Records that checkpoint `id` will never be finished.
     pub fn abandon_checkpoint(&mut self, group: Group, id: u64) {
         self.push_with(Entry::AbandonCheckpoint { group, id }, &id.to_le_bytes());
@@ -114,9 +125,9 @@ impl Batch {
         self.outlines.shrink_to(KEPT_OUTLINES.max(8 * count));
     }
 
-    pub(crate) fn catalog(encoded: &[u8]) -> Batch {
+    pub(crate) fn catalog(encoded: &[u8], has_increments: bool) -> Batch {
         let mut batch = Batch::new();
-        batch.push_with(Entry::Catalog(&[]), encoded);
+        batch.push_with(Entry::Catalog { bytes: &[], has_increments }, encoded);
         batch
     }
 
@@ -143,9 +154,11 @@ impl Batch {
             Entry::Record { group, .. } => (RECORD, group),
             Entry::BeginCheckpoint { group, .. } => (BEGIN_CHECKPOINT, group),
             Entry::FinishCheckpoint { group, .. } => (FINISH_CHECKPOINT, group),
+            Entry::FinishIncrement { group, .. } => (FINISH_INCREMENT, group),
             Entry::AbandonCheckpoint { group, .. } => (ABANDON_CHECKPOINT, group),
             Entry::Forget { group } => (FORGET, group),
-            Entry::Catalog(_) => (CATALOG, 0),
+            Entry::Catalog { has_increments: false, .. } => (CATALOG, 0),
+            Entry::Catalog { has_increments: true, .. } => (CATALOG_WITH_INCREMENTS, 0),
         };
         self.outlines.push(Outline { start: self.len(), entry, is_minor });
         let header = self.bytes.copied();
@@ -175,6 +188,12 @@ pub(crate) enum Entry<'a> {
         id: u64,
         size: u64,
     },
+    FinishIncrement {
+        group: Group,
+        id: u64,
+        size: u64,
+        base: Base,
+    },
     AbandonCheckpoint {
         group: Group,
         id: u64,
@@ -184,7 +203,10 @@ pub(crate) enum Entry<'a> {
     },
     /// An encoded [`Catalog`](crate::catalog::Catalog), which summarises all earlier entries. Every segment starts with
     /// one.
-    Catalog(&'a [u8]),
+    Catalog {
+        bytes: &'a [u8],
+        has_increments: bool,
+    },
 }
 
 impl Entry<'_> {
@@ -239,7 +261,12 @@ impl<'a> Iterator for Entries<'a> {
             }
             ABANDON_CHECKPOINT => Entry::AbandonCheckpoint { group, id: take_u64(&mut bytes)? },
             FORGET => Entry::Forget { group },
-            CATALOG => Entry::Catalog(bytes),
+            FINISH_INCREMENT => {
+                let mut next = || take_u64(&mut bytes);
+                let (id, size, base) = (next()?, next()?, Checkpoint { run: next()?, id: next()?, size: next()? });
+                Entry::FinishIncrement { group, id, size, base: Base(base) }
+            }
+            CATALOG | CATALOG_WITH_INCREMENTS => Entry::Catalog { bytes, has_increments: kind != CATALOG },
             _ => return None,
         };
         let position = self.position;

@@ -1,4 +1,4 @@
-//! The catalog: for each group, the current checkpoint and the position of the first record after it.
+//! The catalog: for each group, the current base and increment, and the position of the first record after them.
 //!
 //! The running log and recovery build the catalog in the same way, by applying entries. Every segment starts with a
 //! copy of the catalog, so old segments can be deleted, and recovery knows which files must exist.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Entry;
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Checkpoint, Files};
 use crate::name::Name;
 use crate::{Batch, Group, Position};
 
@@ -22,11 +22,22 @@ pub(crate) struct Catalog {
 /// One group's part of the catalog.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct GroupCatalog {
-    pub(crate) checkpoint: Option<Checkpoint>,
-    /// The first record that the checkpoint does not cover. The log must be kept from this position on.
+    pub(crate) base: Option<Checkpoint>,
+    /// Stored after the catalog, and only if some group has one. A catalog without any is then as version 3 wrote it.
+    #[serde(skip)]
+    pub(crate) increment: Option<Increment>,
+    /// The first record that those files do not cover. The log must be kept from this position on.
     pub(crate) first_record: Option<Position>,
     /// The checkpoints that have begun and not finished, oldest first.
     begun: Vec<PendingCheckpoint>,
+}
+
+/// The latest increment of a base.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Increment {
+    pub(crate) file: Checkpoint,
+    /// The size of all the increments that the base has had.
+    pub(crate) total: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,41 +48,66 @@ struct PendingCheckpoint {
 }
 
 impl Catalog {
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Catalog> {
-        postcard::from_bytes(bytes).ok()
+    pub(crate) fn decode(bytes: &[u8], has_increments: bool) -> Option<Catalog> {
+        let (mut catalog, rest) = postcard::take_from_bytes::<Catalog>(bytes).ok()?;
+        let increments: Vec<(Group, Increment)> =
+            if has_increments { postcard::from_bytes(rest).ok()? } else { Vec::new() };
+        for (group, increment) in increments.into_iter().filter(|_| !mutant::on("catalog-without-increments")) {
+            catalog.groups.get_mut(&group).filter(|stored| stored.base.is_some())?.increment = Some(increment);
+        }
+        Some(catalog)
     }
 
     pub(crate) fn to_batch(&self) -> Batch {
-        Batch::catalog(&postcard::to_stdvec(self).expect("plain data always encodes"))
+        let increments = Vec::from_iter(self.groups.iter().filter_map(|(group, it)| Some((group, it.increment?))));
+        let encoded =
+            if increments.is_empty() { postcard::to_stdvec(self) } else { postcard::to_stdvec(&(self, &increments)) };
+        Batch::catalog(&encoded.expect("plain data always encodes"), !increments.is_empty())
     }
 
-    /// Applies an entry, and returns the checkpoint file that the entry makes obsolete, if any.
-    pub(crate) fn apply(&mut self, position: Position, entry: Entry<'_>) -> Option<Name> {
-        match entry {
+    /// Applies an entry, and adds the checkpoint files that the entry makes obsolete to `garbage`.
+    pub(crate) fn apply(&mut self, position: Position, entry: Entry<'_>, garbage: &mut Vec<Name>) {
+        let (group, obsolete) = match entry {
             Entry::Record { group, .. } => {
                 let stored = self.groups.entry(group).or_default();
                 stored.first_record.get_or_insert(position);
-                for pending in &mut stored.begun {
-                    pending.next_record.get_or_insert(position);
-                }
-                None
+                return stored.begun.iter_mut().for_each(|pending| _ = pending.next_record.get_or_insert(position));
             }
             Entry::BeginCheckpoint { group, id } => {
-                self.groups.entry(group).or_default().begun.push(PendingCheckpoint { id, position, next_record: None });
-                None
+                let pending = PendingCheckpoint { id, position, next_record: None };
+                return self.groups.entry(group).or_default().begun.push(pending);
             }
-            Entry::FinishCheckpoint { group, id, size } => {
-                let finished = Checkpoint { run: self.run, id, size };
-                let garbage = self.groups.get_mut(&group).map_or(Some(finished), |held| held.finish(finished));
-                Some(garbage?.name(group))
-            }
+            Entry::FinishCheckpoint { group, id, size } => (group, self.finish(group, id, size, None)),
+            Entry::FinishIncrement { group, id, size, base } => (group, self.finish(group, id, size, Some(base.0))),
             Entry::AbandonCheckpoint { group, id } => {
-                self.groups.get_mut(&group)?.begun.retain(|pending| pending.id != id);
-                None
+                return self.groups.get_mut(&group).into_iter().for_each(|stored| stored.abandon(id));
             }
-            Entry::Forget { group } => Some(self.groups.remove(&group)?.checkpoint?.name(group)),
-            Entry::Catalog(_) => None,
+            Entry::Forget { group } => (group, self.groups.remove(&group).unwrap_or_default().both()),
+            Entry::Catalog { .. } => return,
+        };
+        garbage.extend(obsolete.into_iter().flatten().map(|file| file.name(group)));
+    }
+
+    /// Applies a finished base, or else an increment of `base`. Returns the files that are now obsolete.
+    fn finish(&mut self, group: Group, id: u64, size: u64, base: Option<Checkpoint>) -> [Option<Checkpoint>; 2] {
+        let file = Checkpoint { run: self.run, id, size };
+        let Some(stored) = self.groups.get_mut(&group) else { return [Some(file), None] };
+        if base.is_some() && base != stored.base {
+            stored.abandon(id);
         }
+        let [old_base, old_increment] = stored.both();
+        let Some(index) = stored.begun.iter().position(|pending| pending.id == id) else {
+            return [Some(file).filter(|_| !stored.both().contains(&Some(file))), None];
+        };
+        stored.first_record = stored.begun[index].next_record;
+        stored.begun.drain(..=index);
+        if base.is_some() {
+            let total = stored.increment.map_or(0, |it| it.total).saturating_add(size);
+            stored.increment = Some(Increment { file, total });
+            return [old_increment, None];
+        }
+        (stored.base, stored.increment) = (Some(file), None);
+        [old_base, old_increment]
     }
 
     /// Starts a new run. Unfinished checkpoints of the previous run are dropped.
@@ -91,22 +127,22 @@ impl Catalog {
     pub(crate) fn leads_to(&self, group: Group, later: &GroupCatalog) -> bool {
         self.groups.get(&group).is_some_and(|stored| {
             let is_later = |pending: &PendingCheckpoint| {
-                later.checkpoint.is_some_and(|it| (it.run, it.id) == (self.run, pending.id))
+                later.latest().is_some_and(|it| (it.run, it.id) == (self.run, pending.id))
                     && pending.next_record == later.first_record
             };
-            (stored.checkpoint, stored.first_record) == (later.checkpoint, later.first_record)
+            (stored.latest(), stored.first_record) == (later.latest(), later.first_record)
                 || stored.begun.iter().any(is_later)
         })
     }
 
-    pub(crate) fn checkpoints(&self) -> impl Iterator<Item = (Group, Checkpoint)> {
-        self.groups.iter().filter_map(|(&group, stored)| Some((group, stored.checkpoint?)))
+    pub(crate) fn checkpoints(&self) -> impl Iterator<Item = (Group, Files)> {
+        self.groups.iter().filter_map(|(&group, stored)| Some((group, stored.files()?)))
     }
 }
 
 impl GroupCatalog {
     pub(crate) fn is_empty(&self) -> bool {
-        self.checkpoint.is_none() && self.first_record.is_none()
+        self.base.is_none() && self.first_record.is_none()
     }
 
     /// The oldest log position that this group will need once its unfinished checkpoints finish. An unfinished
@@ -121,13 +157,20 @@ impl GroupCatalog {
         self.begun.last().map(|pending| pending.id)
     }
 
-    /// Applies a finished checkpoint, and returns the checkpoint that is now obsolete, if any.
-    fn finish(&mut self, finished: Checkpoint) -> Option<Checkpoint> {
-        let Some(index) = self.begun.iter().position(|pending| pending.id == finished.id) else {
-            return Some(finished).filter(|_| self.checkpoint != Some(finished));
-        };
-        self.first_record = self.begun[index].next_record;
-        self.begun.drain(..=index);
-        self.checkpoint.replace(finished)
+    pub(crate) fn files(&self) -> Option<Files> {
+        Some(Files { base: self.base?, increment: self.increment.map(|it| it.file) })
+    }
+
+    /// The file that the records follow.
+    pub(crate) fn latest(&self) -> Option<Checkpoint> {
+        self.increment.map(|it| it.file).or(self.base)
+    }
+
+    fn both(&self) -> [Option<Checkpoint>; 2] {
+        [self.base, self.increment.map(|it| it.file)]
+    }
+
+    fn abandon(&mut self, id: u64) {
+        self.begun.retain(|pending| pending.id != id);
     }
 }

@@ -1,5 +1,8 @@
 //! Checkpoint files: a file header that holds the file's own name, followed by chunks.
 //!
+//! A *base* holds a group's whole state. An *increment* holds all that has changed since a base, which its header names.
+//! So each increment replaces the one before, and a group has at most two files.
+//!
 //! A chunk is a length (4 bytes), a checksum (4) and that many bytes. Each checksum is seeded with the previous one, so
 //! a chunk verifies only at its own position in its own file. The log records the file's size, which detects
 //! truncation.
@@ -12,17 +15,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::aligned::{AlignedBuffer, PIECE_BYTES};
 use crate::disk::{Disk, File};
-use crate::file_header::{self, Magic};
+use crate::file_header::{self, FIRST_FORMAT, FOURTH_FORMAT, Magic};
 use crate::name::Name;
 use crate::recycled::RecycledFiles;
 use crate::{Error, Group, Result};
 
-const MAGIC: &Magic = b"edkv-chk";
+const BASE_MAGIC: &Magic = b"edkv-chk";
+const INCREMENT_MAGIC: &Magic = b"edkv-inc";
 /// No release may give a checkpoint a longer header.
 const MAX_HEADER_BYTES: u64 = 4096;
 
 /// Identifies a finished checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub(crate) run: u64,
     pub(crate) id: u64,
@@ -32,6 +36,34 @@ pub(crate) struct Checkpoint {
 impl Checkpoint {
     pub(crate) fn name(self, group: Group) -> Name {
         Name::Checkpoint { group, run: self.run, id: self.id }
+    }
+}
+
+/// A group's base, to which an [increment](Checkpoints::create_increment) can be added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Base(pub(crate) Checkpoint);
+
+impl Base {
+    /// The id with which the checkpoint was begun.
+    pub fn id(self) -> u64 {
+        self.0.id
+    }
+}
+
+/// The files that make up a group's checkpoint.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Files {
+    pub(crate) base: Checkpoint,
+    pub(crate) increment: Option<Checkpoint>,
+}
+
+impl Files {
+    pub(crate) fn iter(self) -> impl Iterator<Item = Checkpoint> {
+        std::iter::once(self.base).chain(self.increment)
+    }
+
+    pub(crate) fn size(self) -> u64 {
+        self.iter().map(|file| file.size).fold(0, u64::saturating_add)
     }
 }
 
@@ -52,8 +84,18 @@ impl Checkpoints {
     /// Creates the file for a checkpoint begun by [`Batch::begin_checkpoint`](crate::Batch::begin_checkpoint). There is
     /// no need to wait for that batch to be flushed.
     pub fn create(&self, group: Group, id: u64) -> Result<CheckpointWriter> {
+        self.create_after(group, id, None)
+    }
+
+    /// Like [`create`](Self::create), for a file whose chunks will be replayed after those of `base`. Only for a cluster
+    /// of version 4 or later.
+    pub fn create_increment(&self, group: Group, id: u64, base: Base) -> Result<CheckpointWriter> {
+        self.create_after(group, id, Some(base.0))
+    }
+
+    fn create_after(&self, group: Group, id: u64, base: Option<Checkpoint>) -> Result<CheckpointWriter> {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
-        let (header, checksum) = header(&name);
+        let (header, checksum) = header(group, &name, base);
         let file = self.recycled.create(&*self.disk, &name)?;
         self.created.lock().insert(group, id);
         let mut writer = CheckpointWriter {
@@ -68,6 +110,11 @@ impl Checkpoints {
         };
         writer.append(&header)?;
         Ok(writer)
+    }
+
+    /// Gives back the memory that is kept for the next writer, unless a writer has it now.
+    pub fn release_buffer(&self) {
+        self.buffer.lock().release();
     }
 
     /// Deletes a checkpoint's file, for which no [`Batch::finish_checkpoint`](crate::Batch::finish_checkpoint) will be
@@ -156,44 +203,61 @@ impl Drop for CheckpointWriter {
     }
 }
 
-/// Reads and verifies a checkpoint's chunks.
-pub(crate) struct Reader {
-    pub(crate) file: Box<dyn File>,
+/// Reads and verifies the chunks of a base, and then those of its increment.
+pub(crate) struct Reader(Vec<FileReader>);
+
+impl Reader {
+    /// Fails at once if either file is missing, or has the wrong size or header.
+    pub(crate) fn open(disk: &dyn Disk, group: Group, files: Files) -> Result<Reader> {
+        let open = |(file, base)| FileReader::open(disk, group, file, base);
+        files.iter().zip([None, Some(files.base)]).map(open).collect::<Result<_>>().map(Reader)
+    }
+
+    /// Reads the next chunk into `chunk`. Returns false after the last.
+    pub(crate) fn next_chunk(&mut self, chunk: &mut Vec<u8>) -> Result<bool> {
+        let unfinished = self.0.iter_mut().find(|file| file.offset < file.size);
+        unfinished.map_or(Ok(false), |file| file.read_chunk(chunk).map(|()| true))
+    }
+
+    /// Drops the files from the page cache.
+    pub(crate) fn evict(&self) {
+        self.0.iter().for_each(|reader| reader.file.evict());
+    }
+}
+
+struct FileReader {
+    file: Box<dyn File>,
     name: String,
     offset: u64,
     size: u64,
     checksum: u32,
 }
 
-impl Reader {
-    pub(crate) fn open(disk: &dyn Disk, group: Group, checkpoint: Checkpoint) -> Result<Reader> {
+impl FileReader {
+    fn open(disk: &dyn Disk, group: Group, checkpoint: Checkpoint, base: Option<Checkpoint>) -> Result<Self> {
         let name = checkpoint.name(group).to_string();
-        let (expected, checksum) = header(&name);
-        let mut reader = Reader { file: disk.open(&name)?, name, offset: 0, size: checkpoint.size, checksum };
+        let (expected, checksum) = header(group, &name, base);
+        let mut reader = Self { file: disk.open(&name)?, name, offset: 0, size: checkpoint.size, checksum };
         let mut found = Vec::new();
         reader.require(reader.file.size()? == reader.size)?;
         reader.read(expected.len(), &mut found)?;
         if found != expected {
             let mut start = vec![0; reader.size.min(MAX_HEADER_BYTES) as usize];
             reader.file.salvage_at(0, &mut start)?;
-            file_header::refuse_newer(MAGIC, &start)?;
+            file_header::refuse_newer(FIRST_FORMAT, BASE_MAGIC, &start)?;
+            file_header::refuse_newer(FOURTH_FORMAT, INCREMENT_MAGIC, &start)?;
         }
         reader.require(found == expected)?;
         Ok(reader)
     }
 
-    /// Reads the next chunk into `chunk`. Returns false at the end of the file.
-    pub(crate) fn next_chunk(&mut self, chunk: &mut Vec<u8>) -> Result<bool> {
-        if self.offset == self.size {
-            return Ok(false);
-        }
+    fn read_chunk(&mut self, chunk: &mut Vec<u8>) -> Result<()> {
         self.read(8, chunk)?;
         let fields = chunk.as_chunks().0;
         let [length, expected] = [fields[0], fields[1]].map(u32::from_le_bytes);
         self.read(length as usize, chunk)?;
         self.checksum = checksum(self.checksum, &[chunk]);
-        self.require(self.checksum == expected)?;
-        Ok(true)
+        self.require(self.checksum == expected)
     }
 
     fn read(&mut self, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
@@ -210,8 +274,14 @@ impl Reader {
 }
 
 /// Returns the file's header, and the seed of the first chunk's checksum.
-fn header(name: &str) -> (Vec<u8>, u32) {
-    (file_header::wrap(MAGIC, &name), crc32fast::hash(name.as_bytes()))
+fn header(group: Group, name: &str, base: Option<Checkpoint>) -> (Vec<u8>, u32) {
+    let header = match base {
+        None => file_header::wrap(BASE_MAGIC, &name),
+        Some(base) => {
+            file_header::wrap_in(FOURTH_FORMAT, INCREMENT_MAGIC, &(name, base.name(group).to_string(), base.size))
+        }
+    };
+    (header, crc32fast::hash(name.as_bytes()))
 }
 
 fn length_of(parts: &[&[u8]]) -> u32 {

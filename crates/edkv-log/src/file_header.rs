@@ -12,6 +12,8 @@ use crate::{Error, Result};
 pub(crate) const FIRST_FORMAT: u32 = 1;
 /// The format of the owner file, the freshness marker and the segments.
 pub(crate) const THIRD_FORMAT: u32 = 3;
+/// The format of increments.
+pub(crate) const FOURTH_FORMAT: u32 = 4;
 
 /// Room for a freshness marker, which is written after every flush.
 const USUAL_BYTES: usize = 128;
@@ -51,9 +53,9 @@ pub(crate) fn unwrap_in<T: DeserializeOwned>(current: u32, magic: &Magic, file: 
     }
 }
 
-/// Fails if `file` starts with an intact header of a later format than the first.
-pub(crate) fn refuse_newer(magic: &Magic, file: &[u8]) -> Result<()> {
-    unwrap::<()>(magic, file).map(drop)
+/// Fails if `file` starts with an intact header of a later format than `current`.
+pub(crate) fn refuse_newer(current: u32, magic: &Magic, file: &[u8]) -> Result<()> {
+    unwrap_in::<()>(current, magic, file).map(drop)
 }
 
 /// The format of `file`, unless its header is damaged.

@@ -46,8 +46,10 @@ pub struct SegmentReport {
 pub struct GroupReport {
     /// The group's id.
     pub group: Group,
-    /// The size of the group's checkpoint, if there is one.
+    /// The size of the group's base, if there is one.
     pub checkpoint_bytes: Option<u64>,
+    /// The size of that base's increment, if there is one.
+    pub increment_bytes: Option<u64>,
     /// How many records follow the checkpoint.
     pub records: usize,
     /// The total size of those records.
@@ -80,7 +82,8 @@ fn report(scan: &Scan) -> Report {
     });
     let groups = scan.groups().map(|group| GroupReport {
         group,
-        checkpoint_bytes: scan.catalog.groups[&group].checkpoint.map(|checkpoint| checkpoint.size),
+        checkpoint_bytes: scan.catalog.groups[&group].base.map(|base| base.size),
+        increment_bytes: scan.catalog.groups[&group].increment.map(|it| it.file.size),
         records: scan.records.get(&group).map_or(0, |index| index.count),
         record_bytes: scan.records.get(&group).map_or(0, |index| index.bytes),
     });

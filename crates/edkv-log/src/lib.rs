@@ -4,7 +4,7 @@
 //! A group's state is its latest *checkpoint*, if any, followed by its later *records*. Both are opaque bytes: this
 //! crate knows nothing of Raft or keys. The crate starts threads only to verify a large real directory, reads clocks only for
 //! a real marker, and accesses files only through [`Disk`], so a simulator can run all of it on
-//! a [`MemDisk`]. Every call blocks.
+//! a `MemDisk`, which needs the feature `test-hooks`. Every call blocks.
 //!
 //! ```
 //! # use std::sync::Arc;
@@ -54,6 +54,7 @@ mod disk;
 mod displaced;
 mod error;
 mod file_header;
+mod increments;
 mod index;
 mod inspect;
 mod log;
@@ -63,9 +64,10 @@ mod member_file;
 mod migration;
 mod name;
 mod open;
+mod options;
 mod owner;
 mod pace;
-mod parallel;
+pub mod parallel;
 mod pieces;
 mod preload;
 mod recovered;
@@ -81,15 +83,18 @@ mod standing;
 mod temp_file;
 
 pub use batch::Batch;
-pub use checkpoint::{CheckpointWriter, Checkpoints};
-pub use disk::{Capacity, Disk, File, Lock, MemDisk, RealDisk};
+pub use checkpoint::{Base, CheckpointWriter, Checkpoints};
+#[cfg(feature = "test-hooks")]
+pub use disk::MemDisk;
+pub use disk::{Capacity, Disk, File, Lock, RealDisk};
 pub use error::{Error, Result};
 pub use inspect::{GroupReport, Report, SegmentReport, inspect, read};
-pub use log::{Log, Options};
+pub use log::Log;
 pub use maintenance::Maintenance;
 pub use marker::{FreshnessMarker, boot_id};
 pub use member_file::MemberFile;
 pub use open::{erase, is_blank, open, open_with};
+pub use options::Options;
 pub use owner::Owner;
 pub use pieces::Pieces;
 pub use preload::{Chunks, Preload, Preloaded};

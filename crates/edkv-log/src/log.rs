@@ -10,19 +10,21 @@ use parking_lot::Mutex;
 use crate::aligned::AlignedBuffer;
 use crate::batch::Entry;
 use crate::catalog::Catalog;
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Checkpoint, Files};
 use crate::confirmed::ConfirmedEnd;
 use crate::disk::{Disk, Lock};
 use crate::displaced::Displaced;
+use crate::increments::Plan;
 use crate::maintenance::Preallocated;
 use crate::marker::MarkerRecord;
 use crate::name::Name;
+use crate::options::{LOG_PER_CHECKPOINT, Options};
 use crate::owner::OwnerFile;
 use crate::recycled::RecycledFiles;
 use crate::segment::{FrameBoundary, Writer};
 use crate::space::{GroupUse, Limits, Review};
 use crate::{
-    Batch, Checkpoints, Error, FreshnessMarker, Group, Maintenance, Position, Reserve, Result, Space, Standing,
+    Base, Batch, Checkpoints, Error, FreshnessMarker, Group, Maintenance, Position, Reserve, Result, Space, Standing,
     StateSize, pace,
 };
 
@@ -34,36 +36,9 @@ const MAX_OVERSIZE: u64 = 4;
 /// before checkpoints become due.
 const MAX_SMALL_SEGMENTS: u64 = 32;
 
-/// How many bytes of log are kept for each byte of checkpoint. A higher value means fewer checkpoint writes and a
-/// longer replay.
-const LOG_PER_CHECKPOINT: u64 = 2;
-
 /// A new segment is filled with zeros if half of the one before took this many flushes. With fewer, writing the file twice
 /// would cost more than its flushes save.
 const FRAMES_WORTH_FILLING: u64 = 64;
-
-/// The log's target sizes. They may change from one start to the next.
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// The size at which a segment is full, when the disk has ample space. Space is freed a segment at a time.
-    pub segment_bytes: u64,
-    /// The log may grow to this size, to a sixteenth of a segment for each group, or to twice the total size of the
-    /// checkpoints, whichever is largest.
-    pub min_log_bytes: u64,
-}
-
-impl Options {
-    /// The least budget of a log of so many `groups`. Even the smallest checkpoint costs several flushes.
-    pub(crate) fn least_budget(self, groups: usize) -> u64 {
-        self.min_log_bytes.max(groups as u64 * (self.segment_bytes / 16))
-    }
-}
-
-impl Default for Options {
-    fn default() -> Options {
-        Options { segment_bytes: 16 << 20, min_log_bytes: 64 << 20 }
-    }
-}
 
 /// The writer of a data directory, returned by [`open`](crate::open()). Holds the directory's lock.
 pub struct Log {
@@ -133,7 +108,7 @@ impl Head {
         for batch in batches {
             for (at, entry) in batch.outlines(start) {
                 self.may_free_segments |= !matches!(entry, Entry::Record { .. });
-                obsolete.extend(self.catalog.apply(at, entry));
+                self.catalog.apply(at, entry, &mut obsolete);
             }
             start += batch.len() as u64;
         }
@@ -305,12 +280,12 @@ impl Log {
         let written = |group, id| self.disk.open(&Checkpoint { run, id, size: 0 }.name(group).to_string())?.size();
         let mut created = BTreeMap::new();
         self.created_checkpoints.lock().retain(|&group, &mut id| {
-            let current = self.head.catalog.groups.get(&group).and_then(|stored| stored.checkpoint);
+            let current = self.head.catalog.groups.get(&group).and_then(|stored| stored.latest());
             let is_current = current.is_some_and(|current| (current.run, current.id) == (run, id));
             !is_current && written(group, id).map(|size| created.insert(group, size)).is_ok()
         });
         let groups = self.head.catalog.groups.iter().map(|(&group, stored)| {
-            let (size, checkpoint) = (size_of(group), stored.checkpoint.map_or(0, |checkpoint| checkpoint.size));
+            let (size, checkpoint) = (size_of(group), stored.files().map_or(0, Files::size));
             GroupUse {
                 group,
                 size: size.unwrap_or(StateSize { data: checkpoint, ..StateSize::default() }),
@@ -330,7 +305,14 @@ impl Log {
         let closed_ends: Vec<_> = self.closed.iter().map(|segment| segment.end).collect();
         let review = Review::new(&groups, &closed_ends, measured, self.options, self.limits, is_idle);
         let log_budget = review.log_budget(|bytes| self.usual_budget(bytes));
-        let (space, limits) = review.decide(self.due_within(log_budget), can_delete);
+        let (mut space, limits) = review.decide(self.due_within(log_budget), can_delete);
+        if review.is_ample() {
+            let plan = Plan::new(&self.head.catalog, &groups, self.options);
+            if plan.log_budget < log_budget {
+                space.checkpoints_wanted = review.able_to_begin(self.due_within(plan.log_budget));
+            }
+            space.bases = plan.bases;
+        }
         self.limits = limits;
         self.limits.log_budget = log_budget;
         self.disk.note_review(space.is_full);
@@ -387,6 +369,11 @@ impl Log {
         }
     }
 
+    /// The base of `group`'s checkpoint. [`Space::bases`] says when an increment is better than a new base.
+    pub fn base(&self, group: Group) -> Option<Base> {
+        self.head.catalog.groups.get(&group)?.base.map(Base)
+    }
+
     /// Returns a handle with which other threads can judge and close the log.
     pub fn standing(&self) -> Standing {
         self.standing.clone()
@@ -399,7 +386,7 @@ impl Log {
 
     /// The total size of the current checkpoints.
     pub fn checkpoint_bytes(&self) -> u64 {
-        self.head.catalog.checkpoints().map(|(_, checkpoint)| checkpoint.size).sum()
+        self.head.catalog.checkpoints().map(|(_, files)| files.size()).sum()
     }
 
     /// Whether maintenance and one or two more frames would free some files, with no further checkpoint.

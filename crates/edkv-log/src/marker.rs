@@ -20,10 +20,10 @@ use std::path::{Path, PathBuf};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Disk, File, open_in_memory};
+use crate::disk::{File, open_in_memory};
 use crate::displaced::Displaced;
 use crate::file_header::{self, FIRST_FORMAT, Magic, THIRD_FORMAT};
-use crate::{MemDisk, Owner, Position, RealDisk, migration};
+use crate::{Owner, Position, RealDisk, migration};
 
 pub(crate) const MAGIC: &Magic = b"edkv-mrk";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -129,7 +129,9 @@ impl FreshnessMarker {
     }
 
     /// A marker for simulations, kept on its own in-memory disk. To simulate a reboot, pass a new, empty disk.
-    pub fn on(tmpfs: &MemDisk) -> FreshnessMarker {
+    #[cfg(feature = "test-hooks")]
+    pub fn on(tmpfs: &crate::MemDisk) -> FreshnessMarker {
+        use crate::Disk;
         let file = tmpfs.edit("marker").or_else(|_| tmpfs.create("marker"));
         let main = file.and_then(|file| MarkerFile::new(file, None));
         FreshnessMarker::of(main.map(|main| Present { boot: String::new(), main, twin: None }))
@@ -269,6 +271,7 @@ impl MarkerFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Disk, MemDisk};
 
     /// A marker that was written just now, as a start would find it after the wall clock had been set `step_ms` ahead.
     fn found_after(step_ms: i64) -> FreshnessMarker {

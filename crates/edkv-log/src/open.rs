@@ -337,7 +337,7 @@ fn clear_out(disk: &dyn Disk, scan: &Scan, head: &Head, set: Option<u32>) -> io:
         .filter_map(|segment| Some(Closed { number: segment.number, end: segment.spans.last()?.end.position }))
         .skip_while(|segment| first_record.is_none_or(|first| segment.end <= first))
         .collect();
-    let checkpoints = head.catalog.checkpoints().map(|(group, checkpoint)| checkpoint.name(group));
+    let checkpoints = head.catalog.checkpoints().flat_map(|(group, files)| files.iter().map(move |it| it.name(group)));
     let needed: BTreeSet<_> = closed.iter().map(|segment| Name::Segment(segment.number)).chain(checkpoints).collect();
     let first_set = aside_sets(scan).next();
 

@@ -1,29 +1,49 @@
-//! Reading many files side by side, at a start.
+//! Working on many files side by side: a log's at a start, and a backup's.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use parking_lot::Mutex;
 
-use crate::Result;
-
-/// The results of `read` for all `items`, in order. With one thread, everything happens on the caller's.
-/// Each thread lends `read` a buffer, since fresh memory costs more than reading into it does.
-pub(crate) fn map<T: Sync, R: Send>(
+/// The results of `work` for all `items`, in order. No item begins after one has failed. With one thread, everything
+/// happens on the caller's.
+///
+/// Each thread lends `work` a buffer, since fresh memory costs more than reading into it does.
+pub fn map<T: Sync, R: Send, E: Send>(
     threads: usize,
     items: &[T],
-    read: impl Fn(&T, &mut Vec<u8>) -> Result<R> + Sync,
-) -> Result<Vec<R>> {
-    if threads.min(items.len()) <= 1 {
-        let mut buffer = Vec::new();
-        return items.iter().map(|item| read(item, &mut buffer)).collect();
-    }
-    let next = AtomicUsize::new(0);
-    let work = || {
-        let (indexes, mut buffer) = (std::iter::repeat_with(|| next.fetch_add(1, Relaxed)), Vec::new());
-        Vec::from_iter(indexes.map_while(|index| Some((index, read(items.get(index)?, &mut buffer)))))
+    work: impl Fn(&T, &mut Vec<u8>) -> Result<R, E> + Sync,
+) -> Result<Vec<R>, E> {
+    let waiting = Mutex::new(items.iter().enumerate());
+    let work_on = || {
+        let (unclaimed, mut buffer) = (std::iter::from_fn(|| waiting.lock().next()), Vec::new());
+        let give_up = |_: &E| waiting.lock().by_ref().for_each(drop);
+        Vec::from_iter(unclaimed.map(|(index, item)| (index, work(item, &mut buffer).inspect_err(give_up))))
     };
-    let mut results: Vec<_> = std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(work)));
-        threads.into_iter().flat_map(|thread| thread.join().expect("reading does not panic")).collect()
-    });
+    let mut results = match threads.min(items.len()) {
+        0 | 1 => work_on(),
+        threads => std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(work_on)));
+            threads.into_iter().flat_map(|thread| thread.join().expect("the work does not panic")).collect()
+        }),
+    };
     results.sort_unstable_by_key(|(index, _)| *index);
     results.into_iter().map(|(_, result)| result).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn results_are_in_order_and_the_first_failure_ends_the_work() {
+        let items = Vec::from_iter(0..1000);
+        for threads in [0, 1, 8] {
+            assert_eq!(map(threads, &items, |&item, _| Ok::<_, ()>(item)).as_ref(), Ok(&items));
+            let begun = Mutex::new(0);
+            let fail_from_5 = |&item: &usize, _: &mut _| {
+                *begun.lock() += 1;
+                if item < 5 { Ok(()) } else { Err(item) }
+            };
+            assert_eq!(map(threads, &items, fail_from_5), Err(5));
+            assert!(*begun.lock() <= 5 + threads.max(1));
+        }
+    }
 }

@@ -3,9 +3,9 @@
 use std::any::Any;
 use std::io::ErrorKind;
 
-use crate::checkpoint::{Checkpoint, Reader};
+use crate::checkpoint::{Files, Reader};
 use crate::disk::Disk;
-use crate::{Error, Group, Result};
+use crate::{Base, Error, Group, Result};
 
 /// Whatever the host has made of a checkpoint.
 pub type Preloaded = Box<dyn Any + Send>;
@@ -23,10 +23,16 @@ pub trait Preload: Sync {
 /// The chunks of a checkpoint that is being verified.
 pub struct Chunks<'a> {
     reader: Result<Reader>,
+    base: Base,
     buffer: &'a mut Vec<u8>,
 }
 
 impl Chunks<'_> {
+    /// The file that the first chunks are of.
+    pub fn base(&self) -> Base {
+        self.base
+    }
+
     /// The next chunk, if there is one and it verifies.
     pub fn next_chunk(&mut self) -> Option<&[u8]> {
         match self.reader.as_mut().ok()?.next_chunk(self.buffer) {
@@ -48,18 +54,19 @@ pub(crate) enum Verified {
 
 pub(crate) fn verify(
     disk: &dyn Disk,
-    (group, checkpoint): (Group, Checkpoint),
+    (group, files): (Group, Files),
     host: Option<&dyn Preload>,
     buffer: &mut Vec<u8>,
 ) -> Result<Verified> {
-    let mut chunks = Chunks { reader: Reader::open(disk, group, checkpoint), buffer };
+    let mut chunks = Chunks { reader: Reader::open(disk, group, files), base: Base(files.base), buffer };
     let loaded = host.and_then(|host| host.load(group, &mut chunks));
     while chunks.next_chunk().is_some() {}
     match chunks.reader {
-        Ok(reader) => Ok(Verified::Sound(loaded.inspect(|_| reader.file.evict()))),
+        Ok(reader) => Ok(Verified::Sound(loaded.inspect(|_| reader.evict()))),
         Err(damage @ Error::Damaged(_)) => Ok(Verified::Damaged(damage.to_string())),
         Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound => {
-            Ok(Verified::Damaged(format!("{} is missing", checkpoint.name(group))))
+            let missing = files.iter().find(|file| disk.open(&file.name(group).to_string()).is_err());
+            Ok(Verified::Damaged(format!("{} is missing", missing.unwrap_or(files.base).name(group))))
         }
         Err(error) => Err(error),
     }

@@ -3,11 +3,11 @@
 use std::iter;
 use std::sync::Arc;
 
-use crate::checkpoint::Reader;
+use crate::checkpoint::{Files, Reader};
 use crate::disk::Disk;
 use crate::displaced::{Spared, all_spare};
 use crate::scan::Scan;
-use crate::{Group, Preloaded, Result};
+use crate::{Base, Group, Preloaded, Result};
 
 /// What [`open`](crate::open()) found. To rebuild a group, replay its [`chunks`](Recovered::chunks) and then its
 /// [`records`](Recovered::records). Several threads may replay at once. The data are read lazily from the disk, so
@@ -43,8 +43,16 @@ impl Recovered {
 
     /// The size of `group`'s checkpoint and records.
     pub fn bytes_of(&self, group: Group) -> u64 {
-        let checkpoint = self.scan.catalog.groups.get(&group).and_then(|stored| stored.checkpoint);
-        checkpoint.map_or(0, |it| it.size) + self.scan.records.get(&group).map_or(0, |index| index.bytes)
+        self.files(group).map_or(0, Files::size) + self.scan.records.get(&group).map_or(0, |index| index.bytes)
+    }
+
+    /// The file that `group`'s first [chunks](Self::chunks) are of.
+    pub fn base(&self, group: Group) -> Option<Base> {
+        self.files(group).map(|files| Base(files.base))
+    }
+
+    fn files(&self, group: Group) -> Option<Files> {
+        self.scan.catalog.groups.get(&group)?.files()
     }
 
     /// What the host has [made](crate::Preload) of `group`'s whole checkpoint. The [`records`](Self::records) follow that.
@@ -57,11 +65,10 @@ impl Recovered {
         self.scan.preloaded.lock().insert(group, preloaded);
     }
 
-    /// The chunks of `group`'s checkpoint, if any. The chunks were verified at opening, so an error means that the disk
+    /// The chunks of `group`'s base and then its increment, if any. The chunks were verified at opening, so an error means that the disk
     /// is failing now.
     pub fn chunks(&self, group: Group) -> impl Iterator<Item = Result<Vec<u8>>> {
-        let checkpoint = self.scan.catalog.groups.get(&group).and_then(|stored| stored.checkpoint);
-        let mut unread = checkpoint.map(|checkpoint| Reader::open(&*self.disk, group, checkpoint));
+        let mut unread = self.files(group).map(|files| Reader::open(&*self.disk, group, files));
         let mut next = move || {
             let Some(mut reader) = unread.take().transpose()? else { return Ok(None) };
             let mut chunk = Vec::new();

@@ -292,7 +292,8 @@ impl Disk for Reserve {
     fn remove(&self, name: &str) -> io::Result<()> {
         let size = if is_counted(name) { self.0.disk.open(name)?.size()? } else { 0 };
         self.0.disk.remove(name)?;
-        self.0.used.fetch_sub(size, Relaxed);
+        // Until the start has finished, no earlier file is counted.
+        self.0.used.update(Relaxed, Relaxed, |used| used.saturating_sub(size));
         Ok(())
     }
 

@@ -165,7 +165,7 @@ impl Scan {
     fn check_checkpoints(&mut self, disk: &dyn Disk, host: Option<&dyn Preload>) -> Result<()> {
         // The largest go first, so that the threads end together.
         let mut checkpoints = Vec::from_iter(self.catalog.checkpoints());
-        checkpoints.sort_by_key(|(_, checkpoint)| std::cmp::Reverse(checkpoint.size));
+        checkpoints.sort_by_key(|(_, files)| std::cmp::Reverse(files.size()));
         let verify = |&checkpoint: &_, buffer: &mut _| preload::verify(disk, checkpoint, host, buffer);
         let found = parallel::map(host.map_or(disk.readers(), Preload::threads), &checkpoints, verify)?;
         for ((group, _), verified) in checkpoints.into_iter().zip(found) {
@@ -236,8 +236,8 @@ impl Chain<'_> {
         let (mut catalog, mut is_first) = (None::<Catalog>, true);
         for (segment, span) in &self.0[start..] {
             span.read(disk, segment, |position, entry| match (std::mem::take(&mut is_first), entry, &mut catalog) {
-                (true, Entry::Catalog(encoded), _) => catalog = Catalog::decode(encoded),
-                (_, _, Some(catalog)) => drop(catalog.apply(position, entry)),
+                (true, Entry::Catalog { bytes, has_increments }, _) => catalog = Catalog::decode(bytes, has_increments),
+                (_, _, Some(catalog)) => catalog.apply(position, entry, &mut Vec::new()),
                 (_, _, None) => {}
             })?;
         }

@@ -318,7 +318,7 @@ fn frame_at(bytes: &[u8], offset: usize) -> Option<Result<Span>> {
     let verifies = checksum == crc32fast::hash(&bytes[extent.clone()][CHECKSUM.end..]) && start.position < MAX_POSITION;
     let is_well_formed = verifies.then(|| Entries::new(entries, start.position).are_well_formed())?;
     let span = || {
-        let starts_with_catalog = matches!(Entries::new(entries, 0).next(), Some((_, Entry::Catalog(_))));
+        let starts_with_catalog = matches!(Entries::new(entries, 0).next(), Some((_, Entry::Catalog { .. })));
         Span {
             start,
             end: FrameBoundary { position: start.position + length, checksum },

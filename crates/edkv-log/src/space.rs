@@ -22,10 +22,10 @@
 //!
 //! There is no I/O here. All sizes scale with [`Options::segment_bytes`], so that a simulator can use small ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::reserve::Measurement;
-use crate::{Group, Options, Position};
+use crate::{Base, Group, Options, Position};
 
 /// The current size of a group's state, as a checkpoint would store it. The host supplies this, and must not
 /// underestimate.
@@ -45,6 +45,8 @@ pub struct StateSize {
     pub is_borrowing: bool,
     /// Whether another group's state rests on this group's files, so that it cannot take a checkpoint.
     pub is_lending: bool,
+    /// The id of the base to which the group could add an increment, and about that increment's size.
+    pub increment: Option<(u64, u64)>,
 }
 
 /// What [`Log::review_space`](crate::Log::review_space) found, and what the host should do.
@@ -85,6 +87,10 @@ pub struct Space {
     pub in_flight_bytes: u64,
     /// The groups that should begin a checkpoint now, in this order.
     pub checkpoints_due: Vec<Group>,
+    /// The groups whose checkpoints would keep a restart short, in order. The host should take them in its spare time.
+    pub checkpoints_wanted: Vec<Group>,
+    /// The groups whose next checkpoint should be an increment, each with its base.
+    pub bases: BTreeMap<Group, Base>,
     /// The groups that are due, but are receiving a snapshot. Each should take a checkpoint before it accepts another.
     pub checkpoints_postponed: Vec<Group>,
     /// The groups that should abandon the snapshot that they are receiving.
@@ -128,7 +134,7 @@ impl Limits {
 pub(crate) struct GroupUse {
     pub(crate) group: Group,
     pub(crate) size: StateSize,
-    /// The size of the current checkpoint.
+    /// The size of the current base and increment.
     pub(crate) checkpoint: u64,
     /// The position of the first record after that checkpoint.
     pub(crate) first_record: Option<Position>,
@@ -173,6 +179,7 @@ fn ceiling(groups: &[GroupUse], options: Options, used: u64, previous: u64) -> u
 
 /// The figures of one space review. The module comment defines `headroom`, `spare` and `garbage`.
 pub(crate) struct Review<'a> {
+    /// In the order of their numbers.
     groups: &'a [GroupUse],
     /// Where each segment that takes no more frames ends, in order.
     closed_ends: &'a [Position],
@@ -268,10 +275,30 @@ impl<'a> Review<'a> {
             work_of_a_checkpoint: self.least_garbage(),
             in_flight_bytes: (self.growth() + self.margin / 2).min(usable) / 4,
             checkpoints_due,
+            checkpoints_wanted: Vec::new(),
+            bases: BTreeMap::new(),
             checkpoints_postponed,
             snapshots_to_abandon: self.snapshots_to_abandon(low_water),
         };
         (space, limits)
+    }
+
+    /// Whether there is room for increments, and no checkpoint is needed for the space that it frees. Every other rule
+    /// here assumes that a checkpoint replaces all of its group's files.
+    pub(crate) fn is_ample(&self) -> bool {
+        let shrinkage: u64 = self.groups.iter().map(GroupUse::shrinkage).sum();
+        self.spare > self.data + self.margin && shrinkage <= self.tolerance() && !self.is_trimming()
+    }
+
+    /// Those of `groups` that can begin a checkpoint.
+    pub(crate) fn able_to_begin(&self, mut groups: Vec<Group>) -> Vec<Group> {
+        let find = |group: &Group| self.groups.binary_search_by_key(group, |it| it.group).map(|at| &self.groups[at]);
+        groups.retain(|group| find(group).is_ok_and(|it| it.may_begin && it.written.is_none()));
+        groups
+    }
+
+    fn is_trimming(&self) -> bool {
+        self.has_garbage_over(1, 2) || self.is_idle_and_wasteful() || self.is_overgrown()
     }
 
     /// The space that the directory's files take or could take.
@@ -427,7 +454,7 @@ impl<'a> Review<'a> {
         let is_right = (wanted..=(wanted + written) * 3 / 2).contains(&self.measured.reserved);
         Limits {
             segment_bytes: segment_bytes.max(1),
-            is_trimming: self.has_garbage_over(1, 2) || self.is_idle_and_wasteful() || self.is_overgrown(),
+            is_trimming: self.is_trimming(),
             max_recycled_checkpoint: self.largest + self.largest / 2,
             new_reserve: (!is_right || self.measured.is_probe_due).then_some(wanted + wanted / 8),
             log_budget: 0,

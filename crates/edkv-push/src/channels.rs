@@ -5,11 +5,11 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use edkv_store::{SlotSet, TooMuchWork, Work};
-use edkv_wire::resp::Writer;
 use edkv_wire::slot;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::delivery::{Body, Delivery, Kind};
 use crate::matching::{is_special, matches};
 use crate::{Holds, Inbox};
 
@@ -19,22 +19,6 @@ const EVENT_PREFIX: &[u8] = b"__key";
 const POST: usize = 256;
 /// Whoever has many messages to deliver releases the broker's lock after about this much work.
 pub(crate) const WORK_AT_ONCE: usize = 256 * POST;
-
-/// What a subscription names. The three kinds have separate names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Kind {
-    /// A channel of the whole cluster.
-    Channel,
-    /// Every such channel that matches a glob.
-    Pattern,
-    /// A channel that belongs to a slot, as a key does.
-    Sharded,
-}
-
-impl Kind {
-    /// In the order of their numbers.
-    pub const ALL: [Self; 3] = [Self::Channel, Self::Pattern, Self::Sharded];
-}
 
 /// What `PUBLISH` or `SPUBLISH` sends.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -52,46 +36,6 @@ pub struct Message<'a> {
 impl Message<'_> {
     pub(crate) fn kind(&self) -> Kind {
         if self.is_sharded { Kind::Sharded } else { Kind::Channel }
-    }
-}
-
-/// A message, for all the subscribers of one name.
-pub struct Delivery {
-    /// The subscription's kind.
-    pub kind: Kind,
-    /// The subscription's name.
-    pub name: Arc<[u8]>,
-    body: Arc<Body>,
-}
-
-/// The one copy of a message, however many names it matches.
-struct Body {
-    channel: Box<[u8]>,
-    payload: Box<[u8]>,
-    key: Option<Box<[u8]>>,
-}
-
-impl Delivery {
-    /// For a keyspace event, the key that it tells of.
-    pub fn key(&self) -> Option<&[u8]> {
-        self.body.key.as_deref()
-    }
-
-    /// Writes the message as a push.
-    pub fn write(&self, out: &mut Writer) {
-        let words: &[&[u8]] = match self.kind {
-            Kind::Channel => &[b"message"],
-            Kind::Pattern => &[b"pmessage", &self.name],
-            Kind::Sharded => &[b"smessage"],
-        };
-        out.push(words.len() + 2);
-        words.iter().for_each(|word| out.bulk(word));
-        out.bulk(&self.body.channel);
-        out.bulk(&self.body.payload);
-    }
-
-    pub(crate) fn bytes(&self) -> usize {
-        self.name.len() + self.body.channel.len() + self.body.payload.len()
     }
 }
 

@@ -13,6 +13,7 @@
 
 mod broker;
 mod channels;
+mod delivery;
 mod events;
 mod inbox;
 mod inlet;
@@ -24,7 +25,8 @@ mod record;
 mod tracking;
 
 pub use self::broker::{Broker, InletId};
-pub use self::channels::{Delivery, Kind, Message};
+pub use self::channels::Message;
+pub use self::delivery::{Delivery, Kind};
 pub use self::events::Events;
 pub use self::inbox::{Inbox, Mail, Notice};
 pub use self::invalidations::Invalidations;

@@ -22,7 +22,8 @@ const ENTRY_BYTES: usize = 192;
 pub struct Digest([u8; 40]);
 
 impl Digest {
-    pub(crate) fn of(source: &[u8]) -> Self {
+    /// The digest of `source`.
+    pub fn of(source: &[u8]) -> Self {
         let bytes = sha1_smol::Sha1::from(source).digest().bytes();
         let nibble = |at: usize| if at.is_multiple_of(2) { bytes[at / 2] >> 4 } else { bytes[at / 2] & 15 };
         Self(std::array::from_fn(|at| b"0123456789abcdef"[usize::from(nibble(at))]))

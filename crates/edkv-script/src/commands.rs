@@ -4,9 +4,9 @@ use edkv_store::{Spec, Transaction, Work, check_database};
 use edkv_wire::resp::{Protocol, Writer};
 use edkv_wire::slot;
 
-use crate::Scripts;
 use crate::vm::meter::{self, OverLimit};
 use crate::vm::{Outside, Result};
+use crate::{BadCommand, Scripts};
 
 const OTHER_SLOT: &str = "ERR Script attempted to access keys that do not hash to the same slot";
 const READ_ONLY: &str = "ERR Write commands are not allowed from read-only scripts.";
@@ -32,23 +32,6 @@ pub trait Host {
     fn reports_writes(&self) -> bool {
         false
     }
-}
-
-/// Why a script cannot run a command. The `Display` text is an error reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadCommand {
-    /// The node has no such command.
-    #[error("ERR Unknown command called from script")]
-    Unknown,
-    /// The request has too few or too many arguments.
-    #[error("ERR Wrong number of args calling command from script")]
-    Arity,
-    /// The command is about more than one slot's keys, or waits.
-    #[error("ERR This command is not allowed from script")]
-    NotAllowed,
-    /// The user's rules forbid the request.
-    #[error("ERR ACL failure in script")]
-    Forbidden,
 }
 
 /// The keys that a script may use.

@@ -17,6 +17,7 @@
 //! | `library/` | All that a script can reach, and the sandbox that keeps it from changing any of that |
 //! | `vm/` | The interpreter, and the limits on time and memory. Only this module has unsafe code |
 
+mod bad_command;
 mod cache;
 mod commands;
 mod header;
@@ -27,8 +28,9 @@ mod runner;
 #[allow(unsafe_code, reason = "Lua's stack, hook and allocator are C interfaces")]
 mod vm;
 
+pub use self::bad_command::BadCommand;
 pub use self::cache::{Digest, MAX_SCRIPT_BYTES, Scripts};
-pub use self::commands::{BadCommand, Host, Keys};
+pub use self::commands::{Host, Keys};
 pub use self::invocation::{Form, Invocation};
 pub use self::runner::{Failure, NO_SCRIPT, Prepared, Runner};
 pub use self::vm::meter::Clocks;

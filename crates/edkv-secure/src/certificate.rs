@@ -12,7 +12,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustls::CertificateError;
 use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
 use tokio::net::TcpStream;
 use x509_parser::parse_x509_certificate;
 
@@ -43,8 +42,6 @@ struct State {
 /// A connection with a peer.
 struct Open {
     chain: Vec<CertificateDer<'static>>,
-    /// The time of the handshake. A connection may outlive its certificate.
-    since: UnixTime,
     cutoff: Weak<Cutoff>,
 }
 
@@ -52,7 +49,6 @@ struct Open {
 struct Trust {
     authorities: Authorities,
     connector: Connector,
-    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 struct Loaded {
@@ -146,11 +142,7 @@ impl NodeCertificate {
     fn track(&self, mut stream: Stream, used: &Arc<Loaded>) -> Stream {
         let Stream::Tls(tls, cutoff) = &mut stream else { return stream };
         let Some(chain) = tls.get_ref().1.peer_certificates() else { return stream };
-        let open = Arc::new(Open {
-            chain: chain.to_vec(),
-            since: UnixTime::now(),
-            cutoff: Arc::downgrade(cutoff.insert(Arc::default())),
-        });
+        let open = Arc::new(Open { chain: chain.to_vec(), cutoff: Arc::downgrade(cutoff.insert(Arc::default())) });
         let in_use = {
             let mut state = self.0.1.lock();
             if state.open.len() == state.open.capacity() {
@@ -172,16 +164,9 @@ impl NodeCertificate {
 }
 
 impl Open {
-    /// Cuts the connection if its chain fails only for the lists. The error's kind is no guide, since a peer could pad its
-    /// chain to have a revocation reported as another fault.
     fn cut_if_revoked(&self, loaded: &Loaded) {
-        let passes = |verifier: &dyn ClientCertVerifier| {
-            verifier.verify_client_cert(&self.chain[0], &self.chain[1..], self.since).is_ok()
-        };
         if let Some((cutoff, trust)) = self.cutoff.upgrade().zip(loaded.trust.as_ref())
-            && !trust.authorities.lists.is_empty()
-            && !passes(&*trust.verifier)
-            && passes(&*trust.authorities.with_lists(Vec::new()).caller_verifier())
+            && trust.authorities.revocations.cover(&self.chain)
         {
             cutoff.cut();
         }
@@ -211,12 +196,12 @@ impl Files {
         if lists.is_empty() || lists == earlier.lists {
             return None;
         }
-        let authorities = earlier.with_lists(lists);
+        let authorities = Authorities::new(earlier.certificates.clone(), lists, &earlier.file).ok()?;
         let loaded = self.assemble(Vec::new(), in_use.identity.clone(), Some(authorities)).ok()?;
         // A list with a bad signature would shut out every peer.
         let at = UnixTime::since_unix_epoch(Duration::from_secs(loaded.valid_from.try_into().unwrap_or(0)));
         let (own, chain) = loaded.identity.key.cert.split_first()?;
-        let fault = loaded.trust.as_ref()?.verifier.verify_client_cert(own, chain, at).err();
+        let fault = loaded.trust.as_ref()?.authorities.caller_verifier().verify_client_cert(own, chain, at).err();
         fault.is_none_or(|fault| fault == CertificateError::Revoked.into()).then_some(loaded)
     }
 
@@ -235,7 +220,6 @@ impl Files {
         let acceptor = Acceptor::new(&identity, authorities.as_ref());
         let trust = authorities.map(|authorities| Trust {
             connector: Connector::build(&authorities, Some(&identity), false),
-            verifier: authorities.caller_verifier(),
             authorities,
         });
         Ok(Loaded { contents, identity, acceptor, trust, valid_from, valid_until })

@@ -1,12 +1,11 @@
-//! The client side of TLS, which follows the revocation lists in the file of its authorities.
+//! The client side of TLS, which follows the file of its authorities.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use rustls::client::danger::ServerCertVerifier;
-use rustls::pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ClientConnection};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -32,18 +31,11 @@ struct Trust {
     config: Arc<ClientConfig>,
 }
 
-/// What a server showed in a handshake. A connection may outlive its certificate, so the time is kept too.
-struct Shown {
-    name: ServerName<'static>,
-    chain: Vec<CertificateDer<'static>>,
-    at: UnixTime,
-}
-
 impl Connector {
     /// A connector that trusts `authorities`, and presents `identity` if the server asks for a certificate.
     ///
-    /// While it is in use, the connector reads the authorities' file every second, and takes any new revocation
-    /// lists. A connection ends once a list revokes its server's certificate.
+    /// While it is in use, the connector reads the authorities' file every second, and follows its authorities and
+    /// revocation lists, unless the file is unusable. An open connection ends only once a list revokes its server.
     pub fn new(authorities: &Authorities, identity: Option<&Identity>) -> Self {
         Self::build(authorities, identity, true)
     }
@@ -57,11 +49,11 @@ impl Connector {
     /// Performs the handshake. The server's certificate must be for `name`.
     pub async fn connect(&self, name: &str, tcp: TcpStream) -> io::Result<Stream> {
         let (name, trust) = (server_name(name)?, self.trust());
-        let handshake = TlsConnector::from(trust.config.clone()).connect(name.clone(), tcp);
+        let handshake = TlsConnector::from(trust.config.clone()).connect(name, tcp);
         let tls = handshake.await.map_err(explain_handshake)?;
         let cutoff = tls.get_ref().1.peer_certificates().filter(|_| self.0.follows_file).map(|chain| {
-            let (shown, cutoff) = (Shown { name, chain: chain.to_vec(), at: UnixTime::now() }, Arc::default());
-            tokio::spawn(self.clone().cut_once_revoked(trust, shown, Arc::downgrade(&cutoff)));
+            let cutoff = Arc::default();
+            tokio::spawn(self.clone().cut_once_revoked(trust, chain.to_vec(), Arc::downgrade(&cutoff)));
             cutoff
         });
         Ok(Stream::Tls(Box::new(tls.into()), cutoff))
@@ -80,22 +72,25 @@ impl Connector {
             // A pipe can be read only once.
             if known.file.is_file()
                 && let Ok(latest) = Authorities::load(&known.file)
-                && latest.lists != known.lists
-                // Otherwise a list could be from a namesake, and its signature would shut out every node.
-                && known.roots.roots.iter().all(|root| latest.roots.roots.contains(root) || !has_namesake(&latest, root))
+                && (&latest.certificates, &latest.lists) != (&known.certificates, &known.lists)
             {
-                *trust = Trust::new(known.with_lists(latest.lists), self.0.identity.as_ref());
+                *trust = Trust::new(latest, self.0.identity.as_ref());
             }
         }
         trust.clone()
     }
 
-    async fn cut_once_revoked(self, mut checked: Arc<Trust>, shown: Shown, cutoff: Weak<Cutoff>) {
+    async fn cut_once_revoked(
+        self,
+        mut checked: Arc<Trust>,
+        chain: Vec<CertificateDer<'static>>,
+        cutoff: Weak<Cutoff>,
+    ) {
         loop {
             tokio::time::sleep(RELOAD_EVERY).await;
             let Some(cutoff) = cutoff.upgrade() else { return };
             let latest = self.trust();
-            if !Arc::ptr_eq(&latest, &checked) && shown.is_revoked_by(&latest.authorities) {
+            if !Arc::ptr_eq(&latest, &checked) && latest.authorities.revocations.cover(&chain) {
                 return cutoff.cut();
             }
             checked = latest;
@@ -112,28 +107,15 @@ impl fmt::Debug for Connector {
 impl Trust {
     fn new(authorities: Authorities, identity: Option<&Identity>) -> Arc<Self> {
         let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
-        let builder = builder.expect(HAS_SAFE_VERSIONS).with_webpki_verifier(authorities.listener_verifier());
+        let builder = builder.expect(HAS_SAFE_VERSIONS).dangerous();
+        // The verifier is rustls's own, with one more check.
+        let builder = builder.with_custom_certificate_verifier(authorities.listener_verifier());
         let config = Arc::new(match identity {
             Some(identity) => builder.with_client_cert_resolver(identity.resolver()),
             None => builder.with_no_client_auth(),
         });
         Arc::new(Self { authorities, config })
     }
-}
-
-impl Shown {
-    /// Whether the chain fails only for the lists.
-    fn is_revoked_by(&self, authorities: &Authorities) -> bool {
-        let passes = |authorities: &Authorities| {
-            let verifier = authorities.listener_verifier();
-            verifier.verify_server_cert(&self.chain[0], &self.chain[1..], &self.name, &[], self.at).is_ok()
-        };
-        !passes(authorities) && passes(&authorities.with_lists(Vec::new()))
-    }
-}
-
-fn has_namesake(authorities: &Authorities, root: &TrustAnchor) -> bool {
-    authorities.roots.roots.iter().any(|other| other.subject == root.subject)
 }
 
 fn server_name(name: &str) -> io::Result<ServerName<'static>> {

@@ -18,6 +18,7 @@ mod sealing;
 mod stream;
 mod text;
 mod tls;
+mod verifier;
 
 use std::io;
 use std::path::Path;
@@ -33,8 +34,11 @@ pub use peer::PeerTls;
 pub use revocation::Cutoff;
 pub use sealing::SealingKey;
 pub use stream::Stream;
+pub use tls::provider;
 pub use tls::{Acceptor, Authorities, Identity};
 
+const IN_CLEAR_TEXT: &str = "the password would cross the network in clear text; give --tls-ca, or to go on without TLS, \
+                             pass --plaintext or set EDKV_PLAINTEXT_CLIENTS=true";
 const PEER_SUFFIX: &str = ".edkv";
 
 /// The DNS name that a node's certificate must carry. The name is never resolved, so the node's address may change.
@@ -61,10 +65,14 @@ impl Credentials {
     /// Like [`dial`](Self::dial), over a TCP connection that is already open.
     pub async fn handshake(&self, address: &str, tcp: TcpStream) -> io::Result<Stream> {
         tcp.set_nodelay(true)?;
-        match &self.tls {
-            Some(tls) => tls.connect(host_of(address), tcp).await,
-            None => Ok(tcp.into()),
+        let stream = match &self.tls {
+            Some(tls) => tls.connect(host_of(address), tcp).await?,
+            None => tcp.into(),
+        };
+        if self.password.as_ref().is_some_and(Password::needs_privacy) && !stream.is_private()? {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, IN_CLEAR_TEXT));
         }
+        Ok(stream)
     }
 }
 

@@ -58,7 +58,7 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
 }
 
 /// For tests: `address` has just been found at `found`, and its next lookup never ends.
-#[doc(hidden)]
+#[cfg(feature = "test-hooks")]
 pub fn pretend_lookups_hang(address: &str, found: SocketAddr) {
     let hung = Name { answer: Some(Ok(vec![found])), found_at: Some(Instant::now()), is_pending: true };
     NAMES.known.lock().insert(address.to_owned(), watch::Sender::new(hung));

@@ -24,6 +24,7 @@ const KEEP_APART: &str = "If each line is a password, put each in a file of its 
 pub struct Password {
     secret: Vec<u8>,
     user: Option<String>,
+    needs_privacy: bool,
 }
 
 impl Password {
@@ -35,12 +36,22 @@ impl Password {
 
     /// Wraps exactly these bytes.
     pub fn verbatim(secret: impl Into<Vec<u8>>) -> Self {
-        Self { secret: secret.into(), user: None }
+        Self { secret: secret.into(), user: None, needs_privacy: false }
     }
 
     /// Makes this the password of a user that `ACL SETUSER` has made. The data and admin passwords need no user.
     pub fn of_user(self, user: impl Into<String>) -> Self {
         Self { user: Some(user.into()), ..self }
+    }
+
+    /// Makes a connection fail where it would carry this password beyond loopback without TLS. The error names the
+    /// flags of edkv's command line.
+    pub fn only_in_private(self) -> Self {
+        Self { needs_privacy: true, ..self }
+    }
+
+    pub(crate) fn needs_privacy(&self) -> bool {
+        self.needs_privacy
     }
 
     /// The request that logs in with this password.

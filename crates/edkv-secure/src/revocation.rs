@@ -1,5 +1,8 @@
-//! Lists of revoked certificates. rustls checks them in each handshake. This module refuses the lists that rustls would
-//! misread, and ends a connection whose certificate is revoked after its handshake.
+//! Lists of revoked certificates, and the end of a connection whose certificate is revoked after its handshake.
+//!
+//! rustls reads only the first list whose scope fits a certificate, and none for an authority that is itself trusted. So
+//! [`Revocations`] also looks each certificate up in every list of its issuer. A serial number is unique within its issuer,
+//! so a list's scope adds nothing to that.
 
 use std::collections::HashSet;
 use std::io;
@@ -8,30 +11,62 @@ use std::task::{Context, Waker};
 
 use parking_lot::Mutex;
 use rustls::RootCertStore;
-use rustls::pki_types::CertificateRevocationListDer;
-use webpki::{CertRevocationList, OwnedCertRevocationList};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use webpki::{CertRevocationList, EndEntityCert, OwnedCertRevocationList};
 
 pub(crate) const REVOKED: &str = "it has been revoked";
 
-/// rustls finds a certificate's list by the authority's name alone, and reads only the first that it finds.
-pub(crate) fn check_lists(lists: &[CertificateRevocationListDer], roots: &RootCertStore) -> Result<(), String> {
-    let mut scopes = HashSet::new();
-    for (number, list) in (1..).zip(lists) {
-        let refuse = |why: &str| format!("its revocation list {number} {why}");
-        let list = CertRevocationList::from(OwnedCertRevocationList::from_der(list).map_err(|why| {
-            refuse(&format!(
-                "is damaged, or no full list of version 2 ({why}). `openssl ca` needs the setting crlnumber to make one"
-            ))
-        })?);
-        if !scopes.insert((list.issuer().to_vec(), list.issuing_distribution_point().map(<[u8]>::to_vec))) {
-            return Err(refuse("is the second from one authority. Keep only the newest"));
+/// What the lists in a file of authorities revoke. The operator has put them there, so each is as trusted as the file.
+#[derive(Debug)]
+pub(crate) struct Revocations {
+    lists: Vec<CertRevocationList<'static>>,
+    /// The names of the file's authorities that are revoked, or that a revoked one has signed.
+    authorities: HashSet<Vec<u8>>,
+}
+
+impl Revocations {
+    /// `roots` are the `trusted` certificates. Fails for a list that cannot be read, or whose issuer is in doubt.
+    pub(crate) fn new(
+        lists: &[CertificateRevocationListDer],
+        trusted: &[CertificateDer],
+        roots: &RootCertStore,
+    ) -> Result<Self, String> {
+        let parse = |(number, list)| parse(list, roots).map_err(|why| format!("its revocation list {number} {why}"));
+        let lists = (1..).zip(lists).map(parse).collect::<Result<_, _>>()?;
+        let mut revocations = Self { lists, authorities: HashSet::new() };
+        let trusted = Vec::from_iter(trusted.iter().filter_map(|it| EndEntityCert::try_from(it).ok()));
+        while let Some(revoked) =
+            trusted.iter().find(|it| !revocations.authorities.contains(it.subject()) && revocations.name(it))
+        {
+            revocations.authorities.insert(revoked.subject().to_vec());
         }
-        let named = roots.roots.iter().filter(|root| *root.subject == *list.issuer());
-        if named.map(|root| &*root.subject_public_key_info).collect::<HashSet<_>>().len() > 1 {
-            return Err(refuse("could be from either of two authorities with one name. Give the new one another name"));
-        }
+        Ok(revocations)
     }
-    Ok(())
+
+    /// Whether any certificate of `chain` is revoked. One that cannot be read is part of no valid path.
+    pub(crate) fn cover<'a>(&self, chain: impl IntoIterator<Item = &'a CertificateDer<'a>>) -> bool {
+        !self.lists.is_empty() && chain.into_iter().any(|it| EndEntityCert::try_from(it).is_ok_and(|it| self.name(&it)))
+    }
+
+    fn name(&self, certificate: &EndEntityCert) -> bool {
+        let mut of_issuer = self.lists.iter().filter(|list| list.issuer() == certificate.issuer());
+        of_issuer.any(|list| !matches!(list.find_serial(certificate.serial()), Ok(None)))
+            || self.authorities.contains(certificate.issuer())
+    }
+}
+
+/// A list names its issuer only by name.
+fn parse(list: &CertificateRevocationListDer, roots: &RootCertStore) -> Result<CertRevocationList<'static>, String> {
+    let list = CertRevocationList::from(OwnedCertRevocationList::from_der(list).map_err(|why| {
+        format!(
+            "is damaged, or no full list of version 2 ({why}). `openssl ca` needs the setting crlnumber to make one"
+        )
+    })?);
+    let named = roots.roots.iter().filter(|root| *root.subject == *list.issuer());
+    if named.map(|root| &*root.subject_public_key_info).collect::<HashSet<_>>().len() > 1 {
+        return Err("could be from either of two authorities with one name. Give the new one another name".into());
+    }
+    Ok(list)
 }
 
 /// Lets another thread end a [`Stream`](crate::Stream). Every later read and write fails, so its owner closes it.

@@ -41,6 +41,11 @@ impl Stream {
         }
     }
 
+    /// Whether no network can read the stream: it has TLS, or its other end is at a loopback address.
+    pub fn is_private(&self) -> io::Result<bool> {
+        Ok(matches!(self, Self::Tls(..)) || self.socket().peer_addr()?.ip().to_canonical().is_loopback())
+    }
+
     /// An upper bound on the bytes that wait in TLS's buffers, for the socket or for the reader.
     pub fn memory(&self) -> usize {
         let Self::Tls(tls, _) = self else { return 0 };

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use rustls::server::WebPkiClientVerifier;
@@ -14,7 +15,8 @@ use rustls::{CertificateError, NamedGroup, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::revocation::{REVOKED, check_lists};
+use crate::revocation::{REVOKED, Revocations};
+use crate::verifier::Verifier;
 use crate::{Error, SealingKey, Stream, pem_file, text};
 
 pub(crate) const HAS_SAFE_VERSIONS: &str = "ring has cipher suites for TLS 1.2 and 1.3";
@@ -28,7 +30,7 @@ const QUICK_GROUP: NamedGroup = NamedGroup::X25519;
 
 /// Chosen explicitly, so that it does not matter which other providers the program links.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/operations/security.md owns up to")]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     // A client sends a key for its first group.
     provider.kx_groups.sort_by_key(|group| group.name() != QUICK_GROUP);
@@ -74,35 +76,46 @@ pub(crate) fn explain_handshake(error: io::Error) -> io::Error {
 /// An authority needs no list, and a list counts past its date. Otherwise a forgotten renewal would stop the cluster.
 #[derive(Clone)]
 pub struct Authorities {
-    pub(crate) roots: Arc<RootCertStore>,
+    pub(crate) certificates: Vec<CertificateDer<'static>>,
     pub(crate) lists: Vec<CertificateRevocationListDer<'static>>,
     pub(crate) file: PathBuf,
+    roots: Arc<RootCertStore>,
+    pub(crate) revocations: Arc<Revocations>,
 }
 
 impl Authorities {
     /// Loads every certificate and every revocation list in the file at `path`.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let (mut roots, (certificates, lists)) = (RootCertStore::empty(), text::load(path, pem_file::authorities)?);
-        for (number, root) in (1..).zip(certificates) {
+        let (certificates, lists) = text::load(path, pem_file::authorities)?;
+        Self::new(certificates, lists, path)
+    }
+
+    pub(crate) fn new(
+        certificates: Vec<CertificateDer<'static>>,
+        lists: Vec<CertificateRevocationListDer<'static>>,
+        path: &Path,
+    ) -> Result<Self, Error> {
+        let mut roots = RootCertStore::empty();
+        for (number, root) in (1..).zip(certificates.iter().cloned()) {
             roots.add(root).map_err(|why| Error::new(path, format!("its certificate {number} is damaged ({why})")))?;
         }
-        check_lists(&lists, &roots).map_err(|why| Error::new(path, why))?;
-        Ok(Self { roots: Arc::new(roots), lists, file: path.into() })
+        let revocations = Revocations::new(&lists, &certificates, &roots).map_err(|why| Error::new(path, why))?.into();
+        Ok(Self { certificates, lists, file: path.into(), roots: roots.into(), revocations })
     }
 
-    /// The same authorities, with other `lists`.
-    pub(crate) fn with_lists(&self, lists: Vec<CertificateRevocationListDer<'static>>) -> Self {
-        Self { roots: self.roots.clone(), lists, file: self.file.clone() }
-    }
-
+    /// rustls gets the lists too. It checks the signature of one, which shows a list of the wrong authority.
     pub(crate) fn caller_verifier(&self) -> Arc<dyn ClientCertVerifier> {
         let builder = WebPkiClientVerifier::builder_with_provider(self.roots.clone(), provider());
-        builder.with_crls(self.lists.clone()).allow_unknown_revocation_status().build().expect(WERE_CHECKED)
+        let inner =
+            builder.with_crls(self.lists.clone()).allow_unknown_revocation_status().build().expect(WERE_CHECKED);
+        Arc::new(Verifier { inner, revocations: self.revocations.clone() })
     }
 
-    pub(crate) fn listener_verifier(&self) -> Arc<WebPkiServerVerifier> {
+    pub(crate) fn listener_verifier(&self) -> Arc<dyn ServerCertVerifier> {
         let builder = WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider());
-        builder.with_crls(self.lists.clone()).allow_unknown_revocation_status().build().expect(WERE_CHECKED)
+        let inner =
+            builder.with_crls(self.lists.clone()).allow_unknown_revocation_status().build().expect(WERE_CHECKED);
+        Arc::new(Verifier { inner, revocations: self.revocations.clone() })
     }
 }
 

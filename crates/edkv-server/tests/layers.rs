@@ -4,7 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// A module may import only the modules before it. `src/lib.rs` describes each.
-const LAYERS: [&str; 14] = [
+const LAYERS: [&str; 17] = [
+    "release",
     "vmclock",
     "clock",
     "pauses",
@@ -16,6 +17,8 @@ const LAYERS: [&str; 14] = [
     "peer",
     "storage",
     "replication",
+    "relay",
+    "archive",
     "commands",
     "client",
     "lifecycle",

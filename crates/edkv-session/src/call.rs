@@ -12,10 +12,10 @@ use edkv_wire::{ErrorReply, META_GROUP};
 
 use crate::acl::ActingUser;
 use crate::commands::{Progress, Transaction};
-use crate::dispatch::{Routing, Streak, route};
+use crate::dispatch::{Dialect, Routing, Streak, route};
 use crate::push::Pushes;
 use crate::session::{Replies, Wakeups};
-use crate::{Caller, Command, Node, Suspended};
+use crate::{BRIEF_HOLD, Caller, Command, Greeting, Library, Node, Suspended};
 
 /// A request: the command's name, and then its arguments.
 pub type Args<'a> = &'a [&'a [u8]];
@@ -30,6 +30,8 @@ pub enum Stop {
     Error(Box<ErrorReply>),
     /// The command has had no effect. The request stays in the input, and the session runs it again later.
     Suspend(Suspended),
+    /// The command has had no effect, and another node leads its shard. Only a connection that may be forwarded gets this.
+    Forward,
 }
 
 /// The result of a task that a command has [left to the host](Call::await_host).
@@ -82,9 +84,20 @@ impl<N: Node> Call<'_, N> {
         Err(overflow.into())
     }
 
+    /// Replies with bytes that many connections send. A crowd would take seconds, and gigabytes, to make a copy for each.
+    pub fn write_shared_reply(&mut self, reply: &Arc<Writer>) -> Result {
+        let may_share = !self.is_silent() && self.caller.free_bytes() >= reply.len();
+        if may_share && self.replies.share(reply) { Ok(()) } else { self.write_long_reply(|out| out.append(reply)) }
+    }
+
     /// Closes the connection once the running command's reply has been sent.
     pub fn close_after_reply(&mut self) {
         self.replies.close();
+    }
+
+    /// Sets in whose name the connection writes from now on.
+    pub fn write_as(&mut self, writer: edkv_core::standby::Writer) {
+        self.routing.link = writer;
     }
 
     /// Call after a login, so that the next command of the pipeline has the new user's permissions.
@@ -128,7 +141,13 @@ impl<N: Node> Call<'_, N> {
 
     /// The reply to a command that the meta group, numbered `group`, has refused.
     pub fn refusal_of_meta_group(&self, group: u32, refusal: Refusal) -> ErrorReply {
-        route::reply_without_guess(self.node, self.routing.dialect.informed(), group, 0, refusal)
+        let dialect = self.routing.dialect.informed();
+        let address =
+            if let Refusal::NotLeader(leader) = refusal { self.node.address_to_ask(group, leader) } else { None };
+        match address {
+            Some(address) => ErrorReply::Moved { slot: 0, address: dialect.spell(address) },
+            None => route::plain_refusal(dialect, group, refusal),
+        }
     }
 
     /// The client has shown that it deals with `TRYAGAIN`, so its commands need not be held for long.
@@ -136,11 +155,28 @@ impl<N: Node> Call<'_, N> {
         self.routing.dialect = self.routing.dialect.informed();
     }
 
-    /// Call at a command with which one of our own clients greets a node.
-    pub fn note_generation(&mut self, generation: crate::Generation) {
-        if self.routing.dialect == crate::dispatch::Dialect::Edkv {
-            self.routing.generation = self.routing.generation.max(generation);
+    /// The row of the client's library.
+    pub fn library(&self) -> &'static Library {
+        self.routing.library
+    }
+
+    /// Call at each request that may show which library the client is.
+    pub fn note_greeting(&mut self, greeting: Greeting) {
+        self.routing.library = self.routing.library.after(greeting, self.routing.last_shard.is_none());
+        if self.routing.library.is_forwarded && self.routing.dialect == Dialect::Redis {
+            self.routing.forwarding.get_or_insert_default();
         }
+    }
+
+    /// Holds `CLUSTER INFO` until every shard `serves`, if the library needs that. It connects at each `MOVED`, which can come
+    /// before this node has heard that the new leader serves.
+    pub fn hold_health_check(&self, serves: impl FnOnce() -> bool) -> Result {
+        let is_held = self.routing.library.needs_a_healthy_cluster
+            && self.routing.last_shard.is_none()
+            && self.now.time < self.budget().held_until
+            && !serves()
+            && self.node.wake_after(BRIEF_HOLD / 4, self.wakeups.for_suspended());
+        if is_held { Err(Stop::Suspend(Suspended::OnErrands)) } else { Ok(()) }
     }
 
     /// Whether the client has connected to the node's `replica` address, and so may be shown only durable state.
@@ -153,7 +189,7 @@ impl<N: Node> Call<'_, N> {
     pub(crate) fn allows_streaks(&self) -> bool {
         !self.pushes.is_used()
             && !self.user.is_restricted
-            && !self.routing.batch.has_refusals()
+            && !self.routing.batch.standing.may_refuse_at_once()
             && !self.is_on_replica()
     }
 

@@ -15,7 +15,7 @@ use edkv_script::Scripts;
 use edkv_store::Lookups;
 use edkv_wire::{ErrorReply, SlotMap};
 
-use crate::{Args, Denial, Flags, Lull, Permissions, Pipe, Result, Table};
+use crate::{Args, Denial, Flags, Lull, Permissions, Pipe, Table};
 
 /// A node's clocks and shards, and what it knows of the other nodes. Other threads may change it between any two calls.
 ///
@@ -68,7 +68,9 @@ pub trait Node: Sized + 'static {
     /// See [`Censuses::join`](edkv_core::family::Censuses::join).
     fn join_census(&self, family: Family, deadline: Time, waker: Waker) -> Arc<OnceLock<Census>>;
     /// See [`Censuses::recent`](edkv_core::family::Censuses::recent). Takes no shard's lock.
-    fn recent_counts(&self, family: Family, since: Time, now: Now) -> Option<Counts>;
+    fn recent_counts(&self, family: Family) -> Counts;
+    /// The latest version that the cluster is known to have been finalized at. Takes no shard's lock.
+    fn cluster_version(&self) -> edkv_wire::Version;
 
     /// Waits for the lock of this node's replica of `shard`, if the node has one.
     fn lock(&self, shard: u32) -> Option<Self::Locked<'_>>;
@@ -167,14 +169,13 @@ pub trait Caller {
     fn has_deadline(&self) -> bool {
         false
     }
+    /// Whether the client is another node, which has connected to the peer port.
+    fn is_peer(&self) -> bool {
+        false
+    }
     /// A write is about to leave for another node, where it may land until `time`. Returns false if it must not leave.
     fn may_forward_until(&self, _time: Time) -> bool {
         true
-    }
-    /// The client has sent the command `name`, which may write. Returns false if the command must wait a moment. Takes no
-    /// shard's lock.
-    fn announce_write(&self, _name: &str) -> Result<bool> {
-        Ok(true)
     }
     /// When the client connected.
     fn connected_at(&self) -> Time {
@@ -182,10 +183,6 @@ pub trait Caller {
     }
     /// Whether the client has taken its list of masters from this connection, after `time`.
     fn has_read_masters_since(&self, _time: Time) -> bool {
-        false
-    }
-    /// Whether the client is known to answer `CLUSTERDOWN` by reading the list of masters, and asking each of them again.
-    fn reads_masters_when_refused(&self) -> bool {
         false
     }
 
@@ -214,6 +211,8 @@ pub trait Caller {
     fn count_error(&mut self, _command: Option<&'static str>, _error: &ErrorReply) {}
     /// A command that waited for durability, and so has been counted as a call, has ended with `error`.
     fn count_late_error(&mut self, _command: &'static str, _error: &ErrorReply) {}
+    /// An `ED.SCAN` or `ED.FEED` has come in the form that a split shard refuses.
+    fn count_call_without_slots(&self) {}
     /// Read commands have looked for keys.
     fn count_lookups(&mut self, _lookups: Lookups) {}
     /// The connection now has so many subscriptions of each [kind](edkv_push::Kind).
@@ -265,8 +264,17 @@ pub struct Observed<'a> {
 pub enum Attempt {
     /// The request has been consumed.
     Finished,
+    /// The same, but its reply cannot leave yet.
+    Withheld {
+        /// How many of the session's waits must have [ended](crate::Session::ended_waits) first.
+        waits: u64,
+        /// Whether the last of those is for a leader's reply, and not for durability.
+        is_forwarded: bool,
+    },
     /// The request will be tried again.
     Suspended,
     /// The same, and the client has asked for the wait, as with `XREAD BLOCK`.
     AwaitsData,
+    /// The request will be tried again, once what it has read is durable.
+    AwaitsDurability,
 }

@@ -3,6 +3,8 @@
 //! The store only notes that a transaction has touched one. The rule is replicated like the keys, so that a leader has it
 //! however old its node's placement is.
 
+use std::sync::Arc;
+
 use crate::effect::{Change, Kind, decode};
 use crate::glob;
 use crate::work::Work;
@@ -16,7 +18,12 @@ pub struct DurableRule {
     pub patterns: String,
     /// The names of the durable users, with spaces between them.
     pub users: String,
+    /// Whether the setting `durability` is `remote`. Only cluster version 4 has that.
+    pub is_remote: bool,
 }
+
+/// The last line of a body whose rule [is remote](DurableRule::is_remote).
+const REMOTE: &str = "remote";
 
 /// A store's rules.
 #[derive(Default)]
@@ -25,8 +32,11 @@ pub(crate) struct DurableKeys {
     /// The latest of `committed` and the rules that the host has announced.
     in_force: DurableRule,
     /// Of `in_force`, unless that has no pattern and no user.
-    matcher: Option<Box<Matcher>>,
+    matcher: Option<Arc<Matcher>>,
 }
+
+/// The keys that were durable for every user at one moment.
+pub struct DurablePatterns(pub(crate) Option<Arc<Matcher>>);
 
 /// Patterns, in a form that turns most other keys away by their first byte.
 pub(crate) struct Matcher {
@@ -50,16 +60,24 @@ impl DurableRule {
         self.with_change(|change| change.to_shared().to_vec())
     }
 
-    /// A body is the version, in eight bytes with the lowest first, and then the patterns. Any users follow a line feed.
+    /// A body is the version, in eight bytes with the lowest first, and then the patterns. Any users follow a line feed,
+    /// and [`REMOTE`] follows another.
     pub(crate) fn from_body(body: &[u8]) -> Option<Self> {
         let (version, text) = body.split_first_chunk()?;
         let text = str::from_utf8(text).ok()?;
         let (patterns, users) = text.split_once('\n').unwrap_or((text, ""));
-        Some(Self { version: u64::from_le_bytes(*version), patterns: patterns.into(), users: users.into() })
+        let (users, durability) = users.split_once('\n').unwrap_or((users, ""));
+        let (version, is_remote) = (u64::from_le_bytes(*version), durability == REMOTE);
+        (is_remote || durability.is_empty()).then(|| Self {
+            version,
+            patterns: patterns.into(),
+            users: users.into(),
+            is_remote,
+        })
     }
 
     pub(crate) fn with_change<T>(&self, take: impl FnOnce(Change) -> T) -> T {
-        let text = format!("{}\n{}", self.patterns, self.users);
+        let text = format!("{}\n{}\n{}", self.patterns, self.users, if self.is_remote { REMOTE } else { "" });
         let body = [&self.version.to_le_bytes(), text.trim_end().as_bytes()].concat();
         take(Change { kind: Kind::DurableRule, key: &[], expires_at: None, body: &body })
     }
@@ -71,14 +89,25 @@ impl DurableKeys {
     }
 
     #[inline]
+    pub(crate) fn is_remote(&self) -> bool {
+        self.in_force.is_remote
+    }
+
+    #[inline]
     pub(crate) fn matcher(&self) -> Option<&Matcher> {
         self.matcher.as_deref()
+    }
+
+    pub(crate) fn patterns(&self) -> DurablePatterns {
+        DurablePatterns(self.matcher.clone())
     }
 
     #[inline]
     pub(crate) fn announce(&mut self, rule: &DurableRule) {
         if rule.version > self.in_force.version {
-            self.enforce(rule.clone());
+            // An old primary's `remote` ends with the order to discard its keys. Only the log puts that order first.
+            let is_remote = rule.is_remote || self.is_remote();
+            self.enforce(DurableRule { is_remote, ..rule.clone() });
         }
     }
 
@@ -112,7 +141,7 @@ impl DurableKeys {
 
     fn enforce(&mut self, rule: DurableRule) {
         let is_off = rule.patterns.is_empty() && rule.users.is_empty();
-        self.matcher = (!is_off).then(|| Box::new(Matcher::new(&rule.patterns, &rule.users)));
+        self.matcher = (!is_off).then(|| Arc::new(Matcher::new(&rule.patterns, &rule.users)));
         self.in_force = rule;
     }
 }
@@ -162,11 +191,18 @@ mod tests {
     use crate::{Context, Effect, Growth, Patch, Snapshot, Store, lookup};
 
     proptest! {
+        #![proptest_config(edkv_seeds::properties!())]
         #[test]
         fn the_matcher_agrees_with_plain_globs(patterns in r"[ab*?\[\]^\\ -]{0,8}", key in r"[ab*\\]{0,4}") {
             let by_glob = |pattern: &str| glob::matches(pattern.as_bytes(), key.as_bytes(), &mut Work::default()).unwrap();
             let found = Matcher::new(&patterns, "").matches(key.as_bytes(), &mut Work::default());
             prop_assert_eq!(found, patterns.split_whitespace().any(by_glob));
+        }
+
+        #[test]
+        fn a_rule_is_read_as_it_was_written(version: u64, patterns in "(remote)?", users in "(remote)?", is_remote: bool) {
+            let rule = DurableRule { version, patterns, users, is_remote };
+            prop_assert_eq!(DurableRule::in_chunk(&rule.to_chunk()), Some(rule));
         }
     }
 
@@ -175,7 +211,7 @@ mod tests {
     }
 
     fn rule(version: u64, patterns: &str) -> DurableRule {
-        DurableRule { version, patterns: patterns.into(), users: "billing".into() }
+        DurableRule { version, patterns: patterns.into(), users: "billing".into(), is_remote: version % 2 == 1 }
     }
 
     fn log(store: &mut Store, index: u64, rule: &DurableRule) -> Effect {

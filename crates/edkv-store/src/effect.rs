@@ -69,13 +69,31 @@ pub(crate) enum Kind {
     Split = 30,
     /// Like [`Self::Members`], and a score may take fewer bytes.
     ShortMembers = 34,
+    /// Changes no key. Holds the shard's [role](edkv_wire::standby::RoleOrder).
+    Role = 40,
+    /// Holds a [batch](crate::relayed) of another cluster's effects. It changes keys only as it commits.
+    Batch = 41,
+    /// Likewise, for a chunk of that cluster's snapshot, or the order to swap the chunks in.
+    Staged = 42,
+    /// Changes no key. Stores or deletes the [id](crate::ids) of a write that is safe to repeat.
+    Once = 44,
 }
 
 impl Kind {
     /// Whether an effect that this build wrote holds a setting of the shard, and so changes no key.
     #[inline]
     pub(crate) fn is_setting(effect: &[u8]) -> bool {
-        let codes = [Self::Feed, Self::Ceiling, Self::Watched, Self::DurableRule, Self::Split].map(|kind| kind as u8);
+        let codes = [
+            Self::Feed,
+            Self::Ceiling,
+            Self::Watched,
+            Self::DurableRule,
+            Self::Split,
+            Self::Role,
+            Self::Batch,
+            Self::Staged,
+        ]
+        .map(|kind| kind as u8);
         effect.first().is_some_and(|code| codes.contains(code))
     }
 
@@ -101,11 +119,21 @@ impl Kind {
             16 => Self::Padding,
             30 => Self::Split,
             34 => Self::ShortMembers,
+            40 => Self::Role,
+            41 => Self::Batch,
+            42 => Self::Staged,
+            44 => Self::Once,
             _ => return None,
         })
     }
 
-    /// False only in a process that [pretends](edkv_wire::Versions::pretend) to be an earlier build.
+    /// Whether the change may make the shard a copy, or change one.
+    #[inline(always)]
+    pub(crate) fn is_of_standbys(self) -> bool {
+        matches!(self, Self::Role | Self::Batch | Self::Staged)
+    }
+
+    /// False only in a process that pretends to be an earlier build.
     #[inline(always)]
     fn is_known(self) -> bool {
         self.version() == Version::FIRST || self.version().check().is_ok()
@@ -129,6 +157,7 @@ impl Kind {
             | Self::ShortMembers
             | Self::Patch
             | Self::Split => Version::THIRD,
+            Self::Role | Self::Batch | Self::Staged | Self::Once => Version::FOURTH,
             // It is in no backup, and a build that lacks it opens no directory of a build that has it.
             Self::Watched => Version::FIRST,
         }
@@ -267,10 +296,11 @@ pub fn strings_in(effect: &[u8]) -> impl Iterator<Item = &[u8]> {
 /// The keys that an effect changes. `None` stands for every key.
 pub fn keys_in(effect: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
     let effect = if Kind::is_setting(effect) { &[] } else { effect };
-    decode::<Change>(effect).map(|(change, _)| (change.kind != Kind::Clear).then_some(change.key))
+    let of_keys = decode::<Change>(effect).filter(|(change, _)| change.kind != Kind::Once);
+    of_keys.map(|(change, _)| (change.kind != Kind::Clear).then_some(change.key))
 }
 
-/// The changes to keys in a chunk of a backup, each with its key. Any subsequence of them is a valid chunk.
+/// The changes to keys and ids in a chunk of a backup, each with its key or name. Any subsequence of them is a valid chunk.
 pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>, DecodeError> {
     validate(chunk)?;
     let changes = decode::<Change>(chunk).filter(|(change, _)| change.kind != Kind::DurableRule);
@@ -335,7 +365,7 @@ mod tests {
 
         #[test]
         fn a_change_has_postcards_bytes_even_when_damaged(
-            kind in (0..35u64).prop_filter_map("a kind", |code| Kind::of_code(code).inspect(|it| assert_eq!(*it as u64, code))),
+            kind in (0..45u64).prop_filter_map("a kind", |code| Kind::of_code(code).inspect(|it| assert_eq!(*it as u64, code))),
             key in vec(any::<u8>(), 0..200),
             expiry in any::<Option<(u64, u8)>>(),
             body_len in prop_oneof![0..300usize, 16_380..16_390usize],

@@ -6,8 +6,9 @@
 
 use std::mem::offset_of;
 
-use crate::effect::Change;
+use crate::effect::{Change, Kind};
 use crate::garbage::Garbage;
+use crate::ids::Ids;
 use crate::lines::claim;
 use crate::record::{Kept, Record};
 use crate::table::prefetch::Sink;
@@ -26,6 +27,7 @@ pub(crate) struct Keyspace {
     pub order_name: u64,
     /// See [`Store::seed_digest`](crate::Store::seed_digest).
     pub seed_digest: u64,
+    pub ids: Ids,
     /// Bounded by the window, through `Context::room`.
     undo_log: UndoLog,
     /// The number of the running transaction's first step in the undo log, or of the next transaction's.
@@ -33,6 +35,9 @@ pub(crate) struct Keyspace {
     last_writes: LastWrites,
     /// See [`Store::foreign_cursor`](crate::Store::foreign_cursor).
     pub foreign_cursor: Option<u64>,
+    /// What consumer groups have added to the data at its memory limit, less what has been freed since. Only a leader
+    /// counts this, and a write that finds ample room resets it.
+    pub overdraft: usize,
     /// The hash, the length and the bytes of the key that was named last.
     remembered: (u64, u8, [u8; LONGEST_REMEMBERED_KEY]),
 }
@@ -46,6 +51,8 @@ impl Keyspace {
             order_name: hasher.hash(b"cursor"),
             seed_digest: hasher.hash(b"seed"),
             foreign_cursor: None,
+            overdraft: 0,
+            ids: Ids::NONE,
             undo_log: UndoLog::new(),
             unfinished: 0,
             last_writes: LastWrites::default(),
@@ -98,6 +105,9 @@ impl Keyspace {
     /// Applies a change of the running transaction, whose entry will be `index`.
     #[inline]
     pub(crate) fn speculate(&mut self, index: u64, key: Key, change: &Change, encoded: &[u8]) -> Saved {
+        if change.kind == Kind::Once {
+            self.ids.speculate(self.table.hasher(), index, change, encoded);
+        }
         let is_first = self.undo_log.numbers().end == self.unfinished;
         self.undo_log.apply((index, is_first), &mut self.table, key, |target| change.apply(target, encoded))
     }
@@ -132,26 +142,29 @@ impl Keyspace {
     /// Ends the running transaction, and undoes its changes.
     pub(crate) fn roll_back(&mut self) {
         while self.undo_log.numbers().end > self.unfinished {
-            self.undo_last();
+            while self.ids.undo_last(self.undo_log.index_of(self.unfinished)).is_some() {}
+            self.undo_log.undo_last(&mut self.table);
         }
     }
 
     /// Makes the speculative entries up to `through` permanent.
     pub(crate) fn commit_through(&mut self, through: u64, garbage: &mut Garbage) {
         self.undo_log.commit_through(through, garbage);
+        self.ids.commit_through(through, garbage);
         self.last_writes.shrink_to_fit(&self.undo_log);
     }
 
     /// Undoes the newest change, if there is one, and returns the work done. The other fields are stale until
     /// [`Self::drop_speculation`].
     pub(crate) fn undo_last(&mut self) -> Option<usize> {
-        self.undo_log.undo_last(&mut self.table)
+        self.undo_log.undo_last(&mut self.table).or_else(|| self.ids.undo_last(0))
     }
 
     pub(crate) fn drop_speculation(&mut self) {
         let emptied = Self::new(self.table.hasher());
-        let Self { table, undo_log, .. } = std::mem::replace(self, emptied);
-        self.table = play_back(undo_log, table);
+        let Self { table, undo_log, ids, .. } = std::mem::replace(self, emptied);
+        (self.table, self.ids) = (play_back(undo_log, table), ids);
+        self.ids.drop_speculation();
     }
 
     /// A table that has `key` as it is in the committed state. `None` if that takes more than `work`.
@@ -161,6 +174,16 @@ impl Keyspace {
         self.undo_log.undo_in_copy(key, &mut copy, work).map(|()| copy)
     }
 
+    /// Begins to track the changes to the committed state. A speculative change will commit without touching the table.
+    pub(crate) fn track(&mut self, base: u64) {
+        match self.undo_log.changed_keys() {
+            Some(changed) => {
+                self.table.track(base, changed.filter(|_| !mutant::on("increment-without-the-speculation")))
+            }
+            None => self.table.stop_tracking(),
+        }
+    }
+
     /// Captures the committed state. The returned closure plays back the undo log, and may run on any thread.
     pub(crate) fn committed(&self) -> impl FnOnce() -> Table + Send + use<> {
         let (undo_log, table) = (self.undo_log.clone(), self.table.clone());
@@ -168,7 +191,7 @@ impl Keyspace {
     }
 }
 
-fn play_back(mut undo_log: UndoLog, mut table: Table) -> Table {
+pub(crate) fn play_back(mut undo_log: UndoLog, mut table: Table) -> Table {
     while undo_log.undo_last(&mut table).is_some() {}
     table
 }

@@ -28,8 +28,10 @@
 //! | `effect` | The encoding of log entries and snapshot chunks |
 //! | `feed/` | The newest committed effects, and their form in a reply to `XREAD` |
 //! | `ceiling` | The committed time that bounds streams' automatic ids |
+//! | `ids` | The ids and first replies of writes that are safe to repeat |
 //! | `keyspace`, `undo/` | The keys, and the undo log of the speculative entries |
 //! | `snapshot`, `patch` | The committed state as chunks, and bringing such chunks up to date |
+//! | `relayed` | The entries by which a standby copies another cluster's shard |
 //! | `table/`, `record` | A hash table that overwrites in place and is cheap to clone, and the key-value records in it |
 //! | `work` | The bound on the time that one call may take |
 
@@ -45,10 +47,14 @@ mod effect;
 mod feed;
 mod garbage;
 mod glob;
+mod ids;
 mod keyspace;
 mod lines;
+mod notes;
 mod patch;
 mod record;
+pub mod relayed;
+mod role;
 mod scan;
 mod slots;
 mod snapshot;
@@ -67,19 +73,23 @@ pub use actor::Actor;
 pub use ceiling::MAX_ID_AHEAD_MS;
 pub use commands::arguments::check_database;
 pub use commands::{COMMANDS, Category, Spec, fits_arity, lookup};
-pub use durable_keys::DurableRule;
+pub use durable_keys::{DurablePatterns, DurableRule};
 pub use effect::{DecodeError, Effect, MAX_EFFECT_BYTES, keys_in, split_chunk, strings_in, validate, version_of};
 pub use feed::{Feed, FeedChange, FeedChanges, FeedKeys, FeedSetting, FrozenKeys, Prefixes, Selection, Unreadable};
 pub use garbage::Garbage;
 pub use glob::matches as matches_glob;
+pub use ids::{FirstReply, WriteId};
+pub use notes::Note;
 pub use patch::Patch;
+pub use role::role_in;
 pub use scan::{CURSOR_BITS, POSITION_BITS, Scan, is_of_order};
 pub use snapshot::Snapshot;
 pub use splits::{Decision, Splits};
-pub use store::{CommitError, Store};
+pub use store::{CommitError, Increment, Store};
 pub use table::Relocation;
 pub use table::prefetch::{Fetches, HashedKey, PREFETCH_KEYS, Prefetch};
 pub use transaction::doubt::{EXPIRY_IN_DOUBT, TOLERATED_DOUBT_MS};
+pub use transaction::postponing::{copied_elements, may_set_deadline};
 pub use transaction::{
     Blocked, CommandError, Context, Event, Growth, Lookups, MustWait, OUT_OF_MEMORY, Outcome, Rollback, Transaction,
     Want,

@@ -9,7 +9,7 @@ use crate::store::Store;
 /// First [`note`](Self::note) every effect, then [`sift`](Self::sift) every chunk, and then [`apply`](Self::apply) the
 /// effects in order. The sifted chunks and those of [`finish`](Self::finish) are a snapshot of the later state.
 pub struct Patch {
-    /// The keys that the effects change or read.
+    /// The keys and ids that the effects change or read.
     touched: BTreeSet<Box<[u8]>>,
     /// Whether an effect deletes every key.
     is_cleared: bool,
@@ -29,7 +29,7 @@ impl Patch {
             self.is_cleared |= change.kind == Kind::Clear;
             let source = (change.kind == Kind::Copy).then_some(change.body);
             for key in source.into_iter().chain([change.key]) {
-                if !self.is_cleared && !self.touched.contains(key) {
+                if (!self.is_cleared || change.kind == Kind::Once) && !self.touched.contains(key) {
                     self.touched.insert(key.into());
                 }
             }
@@ -42,7 +42,7 @@ impl Patch {
         decode_checked(chunk, |change, encoded| {
             if change.kind == Kind::DurableRule {
                 touched.extend_from_slice(encoded);
-            } else if !self.is_cleared {
+            } else if !self.is_cleared || change.kind == Kind::Once {
                 if self.touched.contains(change.key) { &mut touched } else { &mut rest }.extend_from_slice(encoded);
             }
         })?;

@@ -151,6 +151,7 @@ mod tests {
     use crate::{Context, Effect, Growth, Store};
 
     proptest! {
+        #![proptest_config(edkv_seeds::properties!())]
         #[test]
         fn a_set_holds_exactly_its_slots(slots in prop::collection::btree_set(0..SLOTS, 0..40)) {
             let set: SlotSet = slots.iter().rev().copied().collect();

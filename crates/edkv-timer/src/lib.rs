@@ -1,4 +1,4 @@
-//! Microsecond timing for event loops: a precise [`Timer`], and a [`BusyPoll`] that keeps a loop from sleeping.
+//! Microsecond timing for event loops: a precise [`Timer`].
 //!
 //! An event loop's own timers round up to a millisecond, which is a put's whole latency budget. A [`Timer`] is a Linux
 //! `timerfd`. It has no timer slack, any thread can set it, and an event loop can wait for it along with sockets: mio
@@ -20,16 +20,12 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
-mod busy_poll;
-
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::net::unix::pipe;
-
-pub use self::busy_poll::BusyPoll;
 
 /// A one-shot timer. Setting the timer replaces any earlier deadline.
 pub struct Timer(OwnedFd);

@@ -10,6 +10,9 @@ use crate::Receipt;
 /// The words between the error of a command such as `ED.GET` and the error's receipt.
 pub const RECEIPT_IN_ERROR: &str = "; receipt ";
 
+/// The `ERR` by which a node tells one of our clients that the write which it asks about has not come.
+pub const NEVER_APPLIED: &str = "the write has not been applied, and never will be";
+
 /// An error as a node sends it. `Display` gives the text on the wire, without the leading `-`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ErrorReply {

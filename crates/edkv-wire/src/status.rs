@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::standby::RoleOrder;
 use crate::{Version, Versions};
 
 /// A node's report on itself.
@@ -25,6 +26,8 @@ pub struct NodeStatus {
     pub node: String,
     /// The release of edkv that the node runs.
     pub release: String,
+    /// The commit from which that was built. Release 0.1.0 does not report it.
+    pub commit: Option<String>,
     /// The cluster versions that the node's build can run.
     pub versions: Versions,
     /// The cluster version that is in force on the node, once the node belongs to a cluster.
@@ -39,6 +42,12 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Whether the node is being drained of its replicas.
     pub draining: bool,
+    /// Why the node has stepped aside, and leaves its shards to sounder nodes.
+    #[serde(default)]
+    pub aside_for: Option<String>,
+    /// How many times the node has stepped aside since it started.
+    #[serde(default)]
+    pub spells_aside: u64,
     /// The memory used by the node's keys.
     pub memory_bytes: u64,
     /// `max_memory`, or its default.
@@ -62,6 +71,8 @@ pub struct NodeStatus {
     pub flushes: Timings,
     /// The syncs that the node has answered, and their latency.
     pub syncs: Timings,
+    /// How many calls of `ED.SCAN` and `ED.FEED` since the node started were in the form that a split shard refuses.
+    pub calls_without_slots: u64,
     /// The node's replicas of shards.
     pub replicas: Vec<ReplicaStatus>,
     /// The node's replica of the meta group, which stores the placement, if the node has one.
@@ -70,8 +81,12 @@ pub struct NodeStatus {
     pub placement_version: u64,
     /// The version of the placement that all of `replicas` follow. Earlier builds do not say.
     pub version_in_force: Option<u64>,
+    /// The id that a client takes now. The node has closed the connections that it showed an unrelated one.
+    pub id_for_clients: Option<String>,
     /// The version of the users that the node enforces, or 0 if it knows of no change to them.
     pub users_version: u64,
+    /// How many lists of users the node has saved on joining a recovered cluster, which no operator has acknowledged.
+    pub returned_user_lists: u64,
     /// The version of a placement that the node's replica of the meta group holds, but does not know to be durable.
     pub unconfirmed_version: Option<u64>,
     /// How many replicas the cluster keeps of each shard.
@@ -80,6 +95,22 @@ pub struct NodeStatus {
     pub problems: Vec<String>,
     /// If the node leads the meta group: each node that is silent, or that automatic repair has drained.
     pub repairs: Vec<RepairStatus>,
+    /// If the node leads the meta group of a cluster that writes an archive.
+    pub archive: Option<ArchiveStatus>,
+}
+
+/// How current the cluster's archive is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ArchiveStatus {
+    /// Where it is.
+    pub to: String,
+    /// The Unix millisecond of the newest moment that the node knows of.
+    pub newest_ms: Option<u64>,
+    /// The age of that moment. Without one, how long the node has waited.
+    pub age_ms: u64,
+    /// Set if moments are overdue: why the last attempt failed.
+    pub problem: Option<String>,
 }
 
 /// The certificate in use at one of a node's ports.
@@ -122,6 +153,8 @@ pub struct MemoryStatus {
     pub heap_bytes: u64,
     /// The most memory that the keys may use.
     pub max_key_bytes: u64,
+    /// What durable keys may use beyond that.
+    pub reserve_bytes: u64,
     /// The memory used by client connections.
     pub client_bytes: u64,
     /// The memory used by the windows of the shards that the node leads, including undo records.
@@ -225,6 +258,9 @@ pub struct ReplicaStatus {
     /// The one of the `voters` whose vote is being taken away. It is in no majority.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leaver: Option<String>,
+    /// The members that count even after a reboot, because `volume_rollbacks` is `never`. Only what has committed is shown.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted: Vec<String>,
     /// The `voters` that are in no majority, because they were silent for `write_off_after`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub set_aside: Vec<String>,
@@ -247,6 +283,15 @@ pub struct ReplicaStatus {
     pub fenced_for: Option<String>,
     /// The version of `durable_keys` in the node's placement, if the shard has committed that rule. Otherwise 0.
     pub durable_keys_version: u64,
+    /// The role that the shard has committed, unless it has always been a primary.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub role_order: Option<RoleOrder>,
+    /// On a leader whose keys are a copy of another cluster's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copy: Option<crate::standby::CopyStatus>,
+    /// On a leader that has a standby, or needs one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub standby: Option<crate::standby::StandbyStatus>,
     /// Only for `edkv recover`: the latest users and rule for durable keys in the replica's log, in JSON.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub logged_rules: Option<String>,

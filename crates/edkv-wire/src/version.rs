@@ -5,6 +5,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+#[cfg(feature = "test-hooks")]
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ impl Version {
     pub const SECOND: Self = Self(2);
     /// Adds lists, sets and streams. Every node then has the present [layout](Self::LAYOUT).
     pub const THIRD: Self = Self(3);
+    /// Not yet released, so its formats may still change. It keeps the layout of version 3, so the upgrade is a rolling one.
+    pub const FOURTH: Self = Self(4);
 
     /// The version that last changed the layout of the placement, of a data directory and of peer messages. A node
     /// converts its directory to this layout when it starts, whatever the cluster's version, so no build from before
@@ -41,6 +44,16 @@ const FEATURES: &[(Version, &str)] = &[
     (Version::THIRD, "durable keys"),
     (Version::THIRD, "balancing by load"),
     (Version::THIRD, "rolling upgrades to later builds"),
+    (Version::FOURTH, "the refusal of a scan or a feed that could miss half of a split shard"),
+    (Version::FOURTH, "fewer needless reports of a loss after a leader stops"),
+    (Version::FOURTH, "incremental checkpoints, for quicker restarts"),
+    (Version::FOURTH, "replication over several connections to a peer"),
+    (Version::FOURTH, "standbys, which `edkv import --replace` and `--delete` need"),
+    (Version::FOURTH, "reboots during an outage (`edkv node prepare-reboot`, and volume_rollbacks)"),
+    (Version::FOURTH, "an archive, and restores to any moment"),
+    (Version::FOURTH, "a reserve of memory for durable keys"),
+    (Version::FOURTH, "writes that are safe to repeat (ED.ONCE)"),
+    (Version::FOURTH, "sick nodes that step aside"),
 ];
 
 /// A range of cluster versions, written `1-2`.
@@ -52,19 +65,27 @@ pub struct Versions {
     pub newest: Version,
 }
 
+const NEWEST: Version = Version::FOURTH;
+
 /// Only [`Versions::pretend`] changes this.
-static NEWEST: AtomicU32 = AtomicU32::new(Version::THIRD.0);
+#[cfg(feature = "test-hooks")]
+static PRETENDED: AtomicU32 = AtomicU32::new(NEWEST.0);
 
 impl Versions {
     /// The versions that this build can run.
     #[inline]
     pub fn of_build() -> Self {
-        Self { oldest: Version::FIRST, newest: Version(NEWEST.load(Relaxed)) }
+        #[cfg(not(feature = "test-hooks"))]
+        let newest = NEWEST;
+        #[cfg(feature = "test-hooks")]
+        let newest = Version(PRETENDED.load(Relaxed));
+        Self { oldest: Version::FIRST, newest }
     }
 
     /// Makes this process act as a build that has no version after `newest`. Tests of upgrades use it as the old build.
+    #[cfg(feature = "test-hooks")]
     pub fn pretend(newest: Version) {
-        NEWEST.fetch_min(newest.0, Relaxed);
+        PRETENDED.fetch_min(newest.0, Relaxed);
     }
 
     /// The versions at which a node of this build can work with a peer, once the node knows that its cluster has

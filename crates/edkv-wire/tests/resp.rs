@@ -180,6 +180,7 @@ fn write(out: &mut Writer, reply: &Reply) {
 }
 
 proptest! {
+    #![proptest_config(edkv_seeds::properties!())]
     #[test]
     fn requests_survive_any_packet_size(sent in vec(vec(vec(any::<u8>(), 0..150), 1..12), 1..5), packet in 1..300usize) {
         let mut stream = Vec::new();

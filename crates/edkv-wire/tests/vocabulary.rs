@@ -70,6 +70,7 @@ fn rows_are_read_back() {
 }
 
 proptest! {
+    #![proptest_config(edkv_seeds::properties!())]
     #[test]
     fn the_end_of_a_stream_reads_back_and_each_new_name_leads_to_its_half(at in 1..SLOTS, history: u64, index in 2..1u64 << 60) {
         let split = edkv_wire::Split { parent: 0, child: 1, first: 0, at, last: SLOTS - 1, epoch: 1, index, order: 1 };

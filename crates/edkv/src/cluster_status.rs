@@ -1,10 +1,11 @@
 //! Collecting every node's `ED.STATUS`, and deriving each shard's state from the replies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_client::{Client, NodeInfo};
+use edkv_client::{Client, Connection, NodeInfo};
 use edkv_cluster::ClusterId;
 use edkv_core::recovery::{QuorumStatus, is_pending};
 use edkv_wire::status::{DiskStatus, NodeStatus, RepairStatus, ReplicaStatus};
@@ -26,6 +27,21 @@ const NOTABLE_SKEW_MS: u64 = 1000;
 /// An admin operation that is not durable at this age is reported as pending, since a flush takes far less time.
 const PENDING_AFTER_MS: u64 = 1000;
 
+/// Each node's answer to `question`, by the node's id.
+pub(crate) async fn ask_each<T>(
+    client: &Client,
+    nodes: &[NodeInfo],
+    timeout: Duration,
+    question: impl AsyncFn(&mut Connection) -> io::Result<T>,
+) -> BTreeMap<String, io::Result<T>> {
+    let ask = async |node: &NodeInfo| {
+        let asking = async { question(&mut client.connection_to(&node.address).await?).await };
+        let answer = tokio::time::timeout(timeout.min(NODE_TIMEOUT), asking).await;
+        (node.id.clone(), answer.unwrap_or_else(|late| Err(late.into())))
+    };
+    stream::iter(nodes).map(ask).buffer_unordered(MAX_ASKING).collect().await
+}
+
 /// The nodes' replies, each from a slightly different moment.
 pub(crate) struct ClusterStatus {
     pub(crate) nodes: Vec<Node>,
@@ -34,7 +50,7 @@ pub(crate) struct ClusterStatus {
     /// For each group, the indexes in `nodes` of the nodes that hold a replica.
     holders: BTreeMap<u32, Vec<usize>>,
     /// The ids of the nodes that a refounding has left in another cluster.
-    outsiders: Vec<String>,
+    pub(crate) outsiders: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -427,9 +443,14 @@ impl Node {
     pub(crate) fn memory_problem(&self) -> Option<String> {
         let status = self.status.as_ref().filter(|status| status.memory_bytes > status.memory.max_key_bytes)?;
         let [used, share] = [status.memory_bytes, status.memory.max_key_bytes].map(indicatif::HumanBytes);
+        let reserve = match (status.memory.max_key_bytes + status.memory.reserve_bytes).checked_sub(status.memory_bytes)
+        {
+            Some(left @ 1..) => format!(" Durable keys have {} left in reserve.", indicatif::HumanBytes(left)),
+            _ => String::new(),
+        };
         Some(format!(
-            "On {}, the keys take {used}, and their share of max_memory is {share}, so puts get OOM. Delete keys, raise \
-             max_memory, or add a node.",
+            "On {}, the keys take {used}, and their share of max_memory is {share}, so puts get OOM.{reserve} Delete keys, \
+             raise max_memory, or add a node.",
             self.info.id
         ))
     }
@@ -444,6 +465,9 @@ impl Node {
             None if self.is_crowded() => "full",
             None => "down",
             Some(_) if self.status.as_ref().is_some_and(|status| status.cluster_id.is_none()) => "waiting to join",
+            Some((true, false)) if self.status.as_ref().is_some_and(|status| status.aside_for.is_some()) => {
+                "ready, aside"
+            }
             Some((true, false)) => "ready",
             Some((true, true)) => "ready, draining",
             Some((false, false)) => "not ready",

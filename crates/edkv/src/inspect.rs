@@ -48,11 +48,15 @@ fn describe(found: &Inspection) -> String {
     let id = found.node.as_ref().map(|id| format!("{id}, which is ")).unwrap_or_default();
     let log = HumanBytes(files.groups.iter().map(|group| group.record_bytes).sum());
     let checkpoints = HumanBytes(files.groups.iter().filter_map(|group| group.checkpoint_bytes).sum());
+    let increments = match files.groups.iter().filter_map(|group| group.increment_bytes).sum() {
+        0 => String::new(),
+        bytes => format!(", {} of their increments", HumanBytes(bytes)),
+    };
     let header = ["SHARD", "HISTORY", "EPOCH", "CUTS", "DURABLE", "LAST ENTRY", "KEYS", "VOTERS", "DISK STATE"];
 
     let mut lines = vec![
         format!("This is the data of {id}{owner}."),
-        format!("A start would read {checkpoints} of checkpoints and {log} of log.\n"),
+        format!("A start would read {checkpoints} of checkpoints{increments} and {log} of log.\n"),
         table(&header, found.replicas.iter().map(row)) + "\n",
     ];
     let damage: Vec<_> = files.damage.iter().chain(&found.unreadable).map(|what| format!("Damaged: {what}")).collect();

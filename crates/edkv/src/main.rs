@@ -1,5 +1,6 @@
 //! The `edkv` command line. Each subcommand has a module, which parses its flags and calls into a library crate.
 
+mod archive;
 mod backup;
 #[cfg(feature = "testing")]
 mod bench;
@@ -16,16 +17,19 @@ mod keys;
 mod log_writer;
 mod memory_holder;
 mod node;
-mod parallel;
 mod pipes;
 mod process_one;
 mod receipts;
 mod recovery;
+mod regions;
 mod remote;
 mod secrets;
 mod serve;
+mod slow;
 mod split;
+mod standby;
 mod status;
+mod switchover;
 mod text;
 mod top;
 #[cfg(feature = "testing")]
@@ -33,15 +37,19 @@ mod torture;
 mod upgrade;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: edkv_allocator::Counting = edkv_allocator::Counting;
 
+const COMMIT: &str = edkv_commit::commit!();
+static VERSION: LazyLock<String> = LazyLock::new(|| format!("{} ({COMMIT})", env!("CARGO_PKG_VERSION")));
+
 /// A sharded, replicated key-value store whose puts return before replication.
 #[derive(Parser)]
-#[command(name = "edkv", version)]
+#[command(name = "edkv", version = VERSION.as_str())]
 #[cfg_attr(feature = "testing", command(after_help = "To try it, run `edkv dev`, and `edkv put` in another terminal."))]
 struct Cli {
     #[command(subcommand)]
@@ -80,6 +88,8 @@ enum Command {
     Status(status::Args),
     /// Watch the shards, the nodes, and the hottest keys, slots and clients
     Top(top::Args),
+    /// Show the slowest recent requests of the whole cluster, and where their time went
+    Slow(slow::Args),
     /// Add, drain, remove or replace nodes, while the cluster serves
     #[command(subcommand)]
     Node(node::Command),
@@ -91,10 +101,19 @@ enum Command {
     Config(config::Args),
     /// Show each node's version, or finalize an upgrade
     Upgrade(upgrade::Args),
-    /// Copy one moment of the cluster's durable state to a directory, while the cluster serves
+    /// Copy one moment of the cluster's durable state to a directory or S3, while the cluster serves
     Backup(backup::Args),
+    /// Check an archive, which `edkv config set archive.to` has a cluster write
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Copy the keys of a running Redis, Valkey or edkv, and verify the copy
     Import(Box<import::Args>),
+    /// Make a cluster a standby, which takes only the writes of another cluster, an archive or `edkv import`
+    Follow(standby::FollowArgs),
+    /// Make a standby a primary, which takes its clients' writes and no longer those of its source
+    Promote(standby::PromoteArgs),
+    /// Have a primary give up its standby in another region
+    Detach(regions::DetachArgs),
     /// Force shards that have permanently lost their quorum back into service. This may lose synced puts
     Recover(recovery::recover::Args),
     /// Show the contents of a stopped node's data directory
@@ -108,6 +127,10 @@ enum Command {
     #[command(hide = true)]
     #[cfg(feature = "testing")]
     Relay,
+    /// Hold one node's network namespace. Started by --wire
+    #[command(hide = true)]
+    #[cfg(feature = "testing")]
+    Namespace { order: String },
     /// Notify the other nodes if the parent process dies. Started by `edkv serve`
     #[command(hide = true)]
     Watchdog(serve::WatchdogArgs),
@@ -116,10 +139,24 @@ enum Command {
 impl Command {
     /// Whether the command looks after the cluster, and so must reach a node that clients have filled.
     fn is_for_operating(&self) -> bool {
-        use Command::{Backup, Config, Home, Node, Recover, Split, Status, Top, Upgrade};
+        use Command::{
+            Backup, Config, Detach, Follow, Home, Node, Promote, Recover, Slow, Split, Status, Top, Upgrade,
+        };
         matches!(
             self,
-            Status(_) | Top(_) | Node(_) | Home(_) | Split(_) | Config(_) | Upgrade(_) | Backup(_) | Recover(_)
+            Status(_)
+                | Top(_)
+                | Slow(_)
+                | Node(_)
+                | Home(_)
+                | Split(_)
+                | Config(_)
+                | Upgrade(_)
+                | Backup(_)
+                | Recover(_)
+                | Follow(_)
+                | Promote(_)
+                | Detach(_)
         )
     }
 }
@@ -150,6 +187,7 @@ fn run() -> anyhow::Result<ExitCode> {
     if let Ok(newest) = std::env::var(edkv_lab::PRETEND_VARIABLE) {
         edkv_wire::Versions::pretend(newest.parse()?);
     }
+    edkv_server::set_commit(COMMIT);
     let cli = Cli::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() {
             print_if_json(remote::Failure::bad_input(error.to_string().trim_end()));
@@ -176,19 +214,26 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Feed(args) => feed::run(args),
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
+        Command::Slow(args) => slow::run(args),
         Command::Node(command) => node::run(command),
         Command::Home(args) => node::home(args),
         Command::Split(args) => split::run(args),
         Command::Config(args) => config::run(args),
         Command::Upgrade(args) => upgrade::run(args),
         Command::Backup(args) => backup::run(args),
+        Command::Archive(command) => archive::run(command),
         Command::Import(args) => import::run(*args),
+        Command::Follow(args) => standby::follow(args),
+        Command::Promote(args) => standby::promote(args),
+        Command::Detach(args) => regions::detach(args),
         Command::Recover(args) => recovery::recover::run(args),
         Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => completions(shell),
         Command::Watchdog(args) => serve::run_watchdog(&args).map(|()| ExitCode::SUCCESS),
         #[cfg(feature = "testing")]
         Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
+        #[cfg(feature = "testing")]
+        Command::Namespace { order } => edkv_lab::hold_namespace(&order).map(|()| ExitCode::SUCCESS),
     }
 }
 

@@ -10,6 +10,8 @@ use anyhow::{Result, anyhow, ensure};
 use edkv_secure::{Authorities, Connector, Credentials, NodeCertificate, Password, PeerTls};
 use edkv_server::{Logins, PasswordSource, Security};
 
+use crate::pipes;
+
 const PASSWORD: &str = "EDKV_PASSWORD";
 const ADMIN_PASSWORD: &str = "EDKV_ADMIN_PASSWORD";
 
@@ -27,12 +29,20 @@ pub(crate) struct CredentialFlags {
     /// Use TLS, and trust the certificate authorities in this PEM file
     #[arg(long, global = true, env = "EDKV_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
+    // Off by default, since whoever can read the network would have the password. Turn it on where the nodes have
+    // --plaintext-clients or --insecure. See journal/2623-four-small-guards.md.
+    /// Allow a password to cross the network without TLS. To a loopback address it always may
+    #[arg(long, global = true, env = "EDKV_PLAINTEXT_CLIENTS", value_parser = clap::builder::BoolishValueParser::new())]
+    pub(crate) plaintext: bool,
 }
 
 impl CredentialFlags {
     pub(crate) fn load(&self) -> Result<Credentials> {
         let authorities = self.tls_ca.as_deref().map(Authorities::load).transpose()?;
         let mut password = password(self.password_file.as_deref(), PASSWORD)?;
+        if !self.plaintext {
+            password = password.map(Password::only_in_private);
+        }
         if let Some(user) = &self.user {
             // A user with `nopass` takes any password.
             password = Some(password.unwrap_or_else(|| Password::new("")).of_user(user));
@@ -69,6 +79,16 @@ pub(crate) struct SecurityFlags {
     /// Allow clients to send passwords and data without TLS on non-loopback addresses
     #[arg(long, env = "EDKV_PLAINTEXT_CLIENTS", value_parser = clap::builder::BoolishValueParser::new())]
     plaintext_clients: bool,
+    // Off by default, as TLS is for clients. Set it on a standby whose source has --tls-cert, and on a primary that may
+    // become such a standby. See journal/2820-a-second-region.md.
+    /// As a standby, reach the source over TLS, and trust the certificate authorities in this PEM file
+    #[arg(long, env = "EDKV_SOURCE_TLS_CA", value_name = "FILE")]
+    source_tls_ca: Option<PathBuf>,
+    // Off by default, since most regions can dial each other's addresses. Set it where a gateway or a tunnel lies between
+    // them, as `edkv dev --standby` has. See journal/2820-a-second-region.md.
+    /// As a standby, dial the source's nodes at other addresses. Each line has a node's client address, and then its route
+    #[arg(long, env = "EDKV_SOURCE_ROUTES", value_name = "FILE")]
+    source_routes: Option<PathBuf>,
     #[command(flatten)]
     pub(crate) peer: PeerFlags,
     // Off by default. Spares setting up passwords and certificates. Off because whoever reaches the node can then use
@@ -86,13 +106,16 @@ impl SecurityFlags {
         let logins = Logins::new(data, admin).map_err(anyhow::Error::msg)?;
 
         let client_tls = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
-        let client_tls =
-            client_tls.map(|(certificate, key)| NodeCertificate::for_clients(certificate, key)).transpose()?;
+        let read = |[certificate, key]: [&Path; 2]| Ok(NodeCertificate::for_clients(certificate, key)?);
+        let client_tls = client_tls.map(|files| pipes::load_all(files.into(), read)).transpose()?;
         if let Some(Err(problem)) = client_tls.as_ref().map(NodeCertificate::check_dates) {
             tracing::warn!("clients will refuse this node until its certificate is replaced: {problem}");
         }
         let peer_tls = self.peer.load(node)?;
+        let source_ca = self.source_tls_ca.as_deref().map(|file| pipes::load(file, |it| Ok(Authorities::load(it)?)));
         Ok(Security {
+            source_routes: self.source_routes.clone(),
+            source_tls: source_ca.transpose()?.map(|authorities| Connector::new(&authorities, None)),
             logins,
             client_tls,
             peer_tls,
@@ -125,7 +148,9 @@ impl PeerFlags {
         let Self { peer_cert: Some(certificate), peer_key: Some(key), peer_ca: Some(ca) } = self else {
             return Ok(None);
         };
-        Ok(Some(PeerTls::load(node, certificate, key, ca)?))
+        pipes::load_all([certificate, key, ca], |[certificate, key, ca]| {
+            Ok(Some(PeerTls::load(node, certificate, key, ca)?))
+        })
     }
 
     /// Passes these flags to `command`, and removes the passwords from its environment.
@@ -158,8 +183,8 @@ fn accepted_passwords(files: &[PathBuf], variable: &str) -> Result<Vec<PasswordS
         (_, None) => {}
     }
     let mut accepted = Vec::new();
-    for (place, file) in files.iter().enumerate() {
-        let passwords = crate::pipes::load(&format!("{variable}-{place}"), file, |it| Ok(Password::load_all(it)?))?;
+    for file in files {
+        let passwords = pipes::load(file, |it| Ok(Password::load_all(it)?))?;
         if let count @ 2.. = passwords.len() {
             tracing::warn!("each of the {count} lines of {} is a password, and logs in by itself", file.display());
         }

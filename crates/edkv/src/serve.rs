@@ -86,8 +86,8 @@ pub(crate) struct WatchdogArgs {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let allocator = edkv_allocator::tune();
-    let log_writer = log_writer::start()?;
+    let (allocator, log_writer) = edkv_server::without_stop_signals(|| (edkv_allocator::tune(), log_writer::start()))?;
+    let log_writer = log_writer?;
     let filter = EnvFilter::try_from_env("EDKV_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(|| LogWriter);
     log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
@@ -147,7 +147,7 @@ fn serve(args: Args, allocator: edkv_allocator::Allocator) -> Result<()> {
     // A pipe is in no directory that lasts.
     let neighbour = std::path::absolute(args.cluster.as_ref().filter(|path| path.is_file()).unwrap_or(&args.data))?;
     let origin = match args.cluster {
-        Some(path) => Origin::File(crate::pipes::load("cluster", &path, |it| Ok(ClusterFile::load(it)?.into()))?),
+        Some(path) => Origin::File(crate::pipes::load(&path, |it| Ok(ClusterFile::load(it)?.into()))?),
         None => Origin::Join(args.join),
     };
     let cores = std::thread::available_parallelism()?.min(args.cores.unwrap_or(NonZeroUsize::MAX));

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::ffi::OsString;
+use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -88,6 +89,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let mut placement = cluster.fetch().await?.0;
         let goal = Goal::of(&args, &placement).map_err(|why| Failure::bad_input(&why))?;
         let before = placement.slots.shard_count();
+        if goal.next(&placement.slots).is_some() {
+            ask_if_programs_would_fail(&cluster, &placement).await?;
+        }
         while let Some(at) = goal.next(&placement.slots) {
             // An order that an interrupted run has left counts towards a number of shards.
             let pending = placement.splitting.filter(|_| matches!(goal, Goal::Count(_)));
@@ -100,14 +104,47 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
+/// A split cannot be undone. A script cannot answer, so it gets only the warning.
+async fn ask_if_programs_would_fail(cluster: &PlacementClient, placement: &Placement) -> Result<(), Failure> {
+    let nodes = cluster.status_of(placement).await.nodes;
+    let calls: u64 = nodes.iter().filter_map(|node| Some(node.status.as_ref()?.calls_without_slots)).sum();
+    if calls == 0 {
+        return Ok(());
+    }
+    eprintln!(
+        "Some program sends ED.SCAN or ED.FEED without SLOTS (calls since the nodes started: {calls}). On a shard that has \
+         been split, it will get an error, or miss one half until the upgrade from 0.1.0 is finalized."
+    );
+    if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
+        return Ok(());
+    }
+    eprint!("Split anyway? [y/N] ");
+    let mut answer = String::new();
+    if io::stdin().read_line(&mut answer).is_ok() && matches!(answer.trim(), "y" | "Y" | "yes") {
+        return Ok(());
+    }
+    Err(Failure::new(
+        Exit::Failed,
+        "nothing was split",
+        "Have each such program add SLOTS first-last, and run this again.",
+    ))
+}
+
 /// Orders the split until it is done, since a shard declines while one of its replicas is down or behind.
-async fn split_at(
+pub(crate) async fn split_at(
     cluster: &mut PlacementClient,
     mut placement: Placement,
     at: u16,
     wait: Duration,
 ) -> Result<Placement, Failure> {
     let began = Instant::now();
+    if let Some(why) = placement.settings.regions.hindrance_to_split() {
+        return Err(Failure::new(
+            Exit::Failed,
+            &format!("shard {} {why}", placement.slots.shard_of(at)),
+            "Nothing was split.",
+        ));
+    }
     while Goal::Boundary(at).next(&placement.slots).is_some() {
         let parent = placement.slots.shard_of(at);
         let hindrance = placement.hindrance_to_split(parent);

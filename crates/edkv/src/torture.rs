@@ -12,7 +12,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use edkv_cluster::ClusterFile;
-use edkv_lab::Previous;
+use edkv_lab::{Previous, WireFlags};
 use edkv_torture::fault_list;
 use edkv_torture::load::{DialOverrides, Load, Workload};
 use edkv_torture::record::Record;
@@ -57,11 +57,13 @@ pub(crate) struct Args {
     collections: bool,
     #[command(flatten)]
     rates: Rates,
+    #[command(flatten)]
+    wire: WireFlags,
     /// The program that the nodes run [default: this one]
     #[arg(long, value_name = "PATH")]
     server: Option<PathBuf>,
-    // Off by default, since no release can be a peer of this build yet. Gains a test against a program that does not
-    // share this source. Nothing was timed. Before a release, set it to the last release's program. See
+    // Off by default, since it needs a second program. Gains a test against a program that does not share this
+    // source. Nothing was timed. Before a release, set it to the last release's program. See
     // journal/411-one-way-upgrade.md.
     /// The old build for the scenarios that upgrade [default: the nodes' program, held to cluster version 1]
     #[arg(long, value_name = "PATH", env = "EDKV_PREVIOUS")]
@@ -177,7 +179,8 @@ fn play(args: &Args, scenario: &Scenario, replicas: usize, stem: &Path) -> Resul
     if args.collections {
         setup = setup.with_collections();
     }
-    setup.previous = args.previous.clone().map_or(Previous::Pretended, Previous::Release);
+    setup.previous = args.previous.clone().map_or(Previous::Pretended(edkv_wire::Version::FIRST), Previous::Release);
+    setup.cluster.wire = args.wire.wire(false)?;
     setup.cluster.dir = Some(stem.to_owned());
     if stem.join("cluster.toml").exists() {
         fs::remove_dir_all(stem)?;

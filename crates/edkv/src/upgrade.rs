@@ -157,7 +157,7 @@ impl<'a> Upgrade<'a> {
     fn features(&self) -> String {
         match self.newest > Versions::of_build().newest {
             true => "features that only the newer edkv can list".to_owned(),
-            false => self.version.features_until(self.newest).join(", and "),
+            false => self.version.features_until(self.newest).join("; "),
         }
     }
 
@@ -165,19 +165,21 @@ impl<'a> Upgrade<'a> {
         let row = |node: &Node| {
             let mut row = vec![node.info.id.clone(), node.state().to_owned()];
             if let Some(status) = &node.status {
-                row.extend([status.release.clone(), status.versions.to_string()]);
+                let commit = status.commit.clone().unwrap_or_else(|| "unknown".to_owned());
+                row.extend([status.release.clone(), commit, status.versions.to_string()]);
                 row.extend(status.cluster_version.map(|version| version.to_string()));
             }
             row
         };
-        table(&["NODE", "STATE", "RELEASE", "CAN RUN", "IN FORCE"], self.nodes.iter().map(row))
+        table(&["NODE", "STATE", "RELEASE", "COMMIT", "CAN RUN", "IN FORCE"], self.nodes.iter().map(row))
     }
 
     fn report(&self, text: String) -> Report {
         let describe = |Node { info, status, .. }: &Node| {
             let (release, versions) = status.as_ref().map(|status| (&status.release, status.versions)).unzip();
             let in_force = status.as_ref().and_then(|status| status.cluster_version);
-            json!({ "id": info.id, "release": release, "versions": versions, "cluster_version": in_force })
+            let commit = status.as_ref().and_then(|status| status.commit.as_ref());
+            json!({ "id": info.id, "release": release, "commit": commit, "versions": versions, "cluster_version": in_force })
         };
         let json = json!({
             "cluster_version": self.version,

@@ -132,6 +132,9 @@ macro_rules! variants {
 // An undo, a replay, and a snapshot. `edkv torture --collections` runs all.
 variants![with_collections, with_collections: zone_partition, kill_all, empty_disk];
 
+// The upgrade that operators make next.
+variants![with_one_version_to_go, with_one_version_to_go: upgrade, upgrade_crashes];
+
 // One scenario for each way in which a replica loses, regains or hands over its state. `edkv torture --feed` runs all.
 variants![
     with_the_feed, with_feed:
@@ -158,7 +161,9 @@ scenarios![
     slow,
     slow_handovers,
     sick_leader,
+    sick_node,
     partitions,
+    sick_zone,
     zone_partition,
     no_majority,
     wrong_clocks,

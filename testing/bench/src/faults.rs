@@ -8,7 +8,7 @@ use std::{fmt, thread};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::ValueEnum;
-use edkv_lab::{Cluster, Connection, Node, State};
+use edkv_lab::{Cluster, Connection, Impairment, Node, Slowness, State};
 use edkv_wire::ShardInfo;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,13 @@ enum Action {
     Restart,
     /// A node that is down starts from its disk.
     Return,
+    /// The process is stopped for 30 ms in every 100.
+    Throttle,
+    /// The links of the place turn lossy, slow or narrow.
+    #[value(skip)]
+    Impair(Impairment),
+    /// Ends a throttle and the impairments.
+    Heal,
 }
 
 /// One step of a chain, such as `10s:die:a0`.
@@ -55,19 +62,31 @@ impl FromStr for Step {
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let words = <[&str; 3]>::try_from(text.split(':').collect::<Vec<_>>());
         let [time, action, place] = words.ok().context("write a time, a fault and a node or zone, as in 10s:die:a0")?;
-        let action = Action::from_str(action, false)
-            .map_err(|_| anyhow!("{action:?} is none of crash, die, stop, restart and return"))?;
+        let action = match action.contains('=') {
+            true => Action::Impair(action.parse()?),
+            false => Action::from_str(action, false).map_err(|_| {
+                anyhow!("{action:?} is none of crash, die, stop, restart, return, throttle and heal, nor like loss=2%")
+            })?,
+        };
         Ok(Self { second: whole_seconds(time)?, action, place: place.to_owned() })
     }
 }
 
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}s:{}:{}", self.second, format!("{:?}", self.action).to_lowercase(), self.place)
+        let action = match self.action {
+            Action::Impair(impairment) => impairment.to_string(),
+            action => format!("{action:?}").to_lowercase(),
+        };
+        write!(f, "{}s:{action}:{}", self.second, self.place)
     }
 }
 
 impl Step {
+    pub(crate) fn needs_wire(&self) -> bool {
+        matches!(self.action, Action::Impair(impairment) if impairment.needs_wire())
+    }
+
     fn strikes(&self, node: &Node) -> bool {
         self.place == node.id() || self.place == node.zone()
     }
@@ -79,7 +98,7 @@ impl Step {
 
 impl Action {
     fn apply(self, node: &Node) -> anyhow::Result<()> {
-        if node.state() == State::Paused {
+        if node.state() == State::Paused && self.starts_or_ends() {
             node.kill();
         }
         match self {
@@ -88,8 +107,16 @@ impl Action {
             Action::Stop => node.stop()?,
             Action::Restart => node.stop().and_then(|()| node.start())?,
             Action::Return => node.start()?,
+            Action::Throttle if node.state() == State::Running => node.slow(Slowness::THROTTLED)?,
+            Action::Heal if node.state() == State::Slow => node.resume(),
+            Action::Throttle | Action::Impair(_) | Action::Heal => {}
         }
         Ok(())
+    }
+
+    /// Whether the action starts or ends a node's process.
+    fn starts_or_ends(self) -> bool {
+        !matches!(self, Action::Throttle | Action::Impair(_) | Action::Heal)
     }
 }
 
@@ -135,6 +162,11 @@ impl Chain {
     pub(crate) fn inject(&self, cluster: &Cluster, began: Instant) -> anyhow::Result<()> {
         self.0.iter().try_for_each(|(step, _)| {
             sleep_until(began + Duration::from_secs(step.second.into()));
+            match step.action {
+                Action::Impair(impairment) => cluster.impair(&step.place, impairment)?,
+                Action::Heal => cluster.change_network(|network| network.mend(&step.place)),
+                _ => {}
+            }
             thread::scope(|scope| {
                 let nodes = cluster.nodes().iter().filter(|node| step.strikes(node));
                 let threads: Vec<_> = nodes.map(|node| scope.spawn(|| step.action.apply(node))).collect();
@@ -167,8 +199,15 @@ impl Chain {
 
     /// Ends the nodes that have died, and fails if any node is down that the chain has left up.
     pub(crate) fn finish(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        cluster.heal();
         cluster.nodes().iter().try_for_each(|node| {
-            match self.0.iter().rfind(|(step, _)| step.strikes(node)).map(|(step, _)| step.action) {
+            Action::Heal.apply(node)?;
+            match self
+                .0
+                .iter()
+                .rfind(|(step, _)| step.strikes(node) && step.action.starts_or_ends())
+                .map(|(step, _)| step.action)
+            {
                 Some(Action::Crash | Action::Die | Action::Stop) => node.kill(),
                 _ => ensure!(node.state() == State::Running, "{} has exited:\n{}", node.id(), node.log_tail()),
             }

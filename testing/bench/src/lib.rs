@@ -18,6 +18,7 @@
 //!
 //! `docs/operations/benchmark.md` explains how to use the benchmark, and the reasons for its method.
 
+mod busy_poll;
 mod cores;
 mod driver;
 mod faults;

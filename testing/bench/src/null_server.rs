@@ -17,7 +17,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use edkv_cluster::{ClusterFile, Placement};
-use edkv_timer::BusyPoll;
 use edkv_wire::resp::{Args, RequestParser, Writer};
 use edkv_wire::{NodeInfo, Receipt, ShardInfo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -25,6 +24,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
+use crate::busy_poll::BusyPoll;
 use crate::load::LARGE_KEY_PREFIX;
 use crate::load::value::{LARGE_BYTES, MEAN_BYTES};
 

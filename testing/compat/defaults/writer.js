@@ -1,4 +1,4 @@
-// Writes with ioredis or node-redis, on its default settings. See crates/edkv/tests/e2e/library_defaults.rs.
+// Writes with ioredis or node-redis, on its default settings. See crates/edkv/tests/e2e/libraries/defaults.rs.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "ioredis";

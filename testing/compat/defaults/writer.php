@@ -1,5 +1,5 @@
 <?php
-// Writes with phpredis, on its default settings. See crates/edkv/tests/e2e/library_defaults.rs.
+// Writes with phpredis, on its default settings. See crates/edkv/tests/e2e/libraries/defaults.rs.
 
 [, , $host, $port] = $argv;
 $client = new RedisCluster(null, ["$host:$port"]);

@@ -1,4 +1,4 @@
-"""Writes with redis-py or valkey-glide, on its default settings. See crates/edkv/tests/e2e/library_defaults.rs."""
+"""Writes with redis-py or valkey-glide, on its default settings. See crates/edkv/tests/e2e/libraries/defaults.rs."""
 
 import itertools
 import os

@@ -1,4 +1,4 @@
-// Pipelines and a blocking wait, with stock ioredis or node-redis. See e2e/holding/matrix.rs.
+// Pipelines and a blocking wait, with stock ioredis or node-redis. See e2e/libraries/holding/matrix.rs.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "ioredis";

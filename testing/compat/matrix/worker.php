@@ -1,5 +1,5 @@
 <?php
-// Stock phpredis has no pipelines and no threads, so this takes turns at pushing and waiting. See e2e/holding/matrix.rs.
+// Stock phpredis has no pipelines and no threads, so this takes turns at pushing and waiting. See e2e/libraries/holding/matrix.rs.
 
 [, $library, $host, $port, $length] = $argv;
 for ($number = 0, $client = null; ; $number++, usleep(2000)) {

@@ -1,4 +1,4 @@
-"""Pipelines and a blocking wait, with stock redis-py or valkey-glide. See e2e/holding/matrix.rs."""
+"""Pipelines and a blocking wait, with stock redis-py or valkey-glide. See e2e/libraries/holding/matrix.rs."""
 
 import itertools
 import logging

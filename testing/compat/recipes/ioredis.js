@@ -239,36 +239,6 @@ function forbidWrites(command) {
   command.toWritable = (socket) => choose(socket) && new Command(`${command.name}_ro`, command.args).toWritable(socket);
 }
 
-// Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
-const POP_ONCE = `
-if not redis.acl_check_cmd('SET', KEYS[1], '') then return redis.error_reply('NOPERM this pop needs SET too') end
-local copy = redis.call('GET', KEYS[1])
-if copy then return (cmsgpack.unpack(copy)) end
-if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
-local popped = redis.pcall(unpack(ARGV))
-if type(popped) == 'string' or (popped and not popped.err and next(popped.set or popped)) then
-  redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
-end
-return popped`;
-
-// A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job.
-async function popOnce(popWithReceipt) {
-  try {
-    return await untilAnswered(() => popWithReceipt(true));
-  } catch (error) {
-    if (!/maxmemory|DISKFULL|too much work/.test(error.message)) throw error;
-  }
-  return popWithReceipt(false).catch((cause) => {
-    throw new Unanswered(`A pop with no copy has failed, and may have been applied: ${cause.message}`, { cause });
-  });
-}
-
-// A new key in the slot of `key`.
-function copyKeyOf(key) {
-  const [before, after] = /^[^{]*\{[^}]+\}/.test(key) ? ["", ""] : ["{", "}"];
-  return Buffer.concat([before, key, `${after}:popped:${randomUUID()}`].map((part) => Buffer.from(part)));
-}
-
 // Hands each pop within a `durably` to its `Taken`.
 function divertPops(redis) {
   const send = redis.sendCommand;
@@ -288,23 +258,19 @@ function divertPops(redis) {
     if (!takes(name)) return send(command);
     if (!POPS.test(name)) return alsoTo(command.callback, Promise.reject(new Error(UNASKED)));
     const keys = command.getKeys().slice(0, 1);
-    const copy = copyKeyOf(keys[0]);
-    async function popWithReceipt(keepsCopy) {
-      // The pop's name chooses the shape of its reply.
-      const pop = new Command(name, args, { replyEncoding });
-      if (keepsCopy) pop.toWritable = (socket) => new Command("eval", [POP_ONCE, 1, copy, name, ...args]).toWritable(socket);
-      const mark = Object.assign(new Command("ED.MARK", [...keys, "SHARD"]), { keys });
-      const transaction = popper().multi().sendCommand(pop).sendCommand(mark);
+    async function popOnce(id) {
+      const once = Object.assign(new Command("ED.ONCE", [...keys, id]), { keys });
+      const transaction = popper().multi().sendCommand(once).sendCommand(new Command(name, args, { replyEncoding }));
       const replies = await transaction[replyEncoding ? "exec" : "execBuffer"]().catch((error) => [[error.previousErrors?.[0] ?? error]]);
       if (!replies) throw new Error("Another caller's watch has aborted the pop.");
-      return Promise.all(replies.map(([error, value]) => (error ? Promise.reject(error) : value)));
+      const [error, value] = replies.at(-1);
+      return error ? Promise.reject(error) : value;
     }
-    const dropCopy = (value) => send(new Command("del", [copy])).then(() => value, () => value);
-    return alsoTo(command.callback, taken.pop([name, ...args], popWithReceipt).then(dropCopy));
+    return alsoTo(command.callback, taken.pop([name, ...args], popOnce, (all) => send(new Command("exists", all))));
   };
 }
 
-// The pops of one `durably`. A failed sync does not say whether a pop was lost, so each pop asks for its own fate.
+// The pops of one `durably`. Each has an id, so it takes one job however often it is sent, and its reply is durable.
 // When `read` runs again, its pops give what they gave before.
 class Taken {
   pops = new Set();
@@ -317,15 +283,15 @@ class Taken {
     Object.assign(this, { redis, key });
   }
 
-  // `popWithReceipt` runs the pop in a transaction, where it never waits.
-  pop(words, popWithReceipt) {
+  // `popOnce` runs the pop with an id, in a transaction, where it never waits. `exists` sends `EXISTS` for whole keys.
+  pop(words, popOnce, exists) {
     if (this.isNested) return Promise.reject(new Error("The outer `durably` may run again, so an inner one must not pop."));
     const command = JSON.stringify(words);
     const earlier = [...this.pops].find((pop) => !pop.isGiven && pop.command === command);
     if (earlier) return Promise.resolve(Object.assign(earlier, { isGiven: true }).value);
     const seconds = /^b/i.test(words[0]) ? Number(words.at(/mpop$/i.test(words[0]) ? 1 : -1)) || Infinity : 0;
     const began = Date.now();
-    const result = this.poll(command, popWithReceipt, began + 1000 * seconds).finally(() => {
+    const result = this.poll(command, popOnce, () => exists(keysOf(words)), began + 1000 * seconds).finally(() => {
       this.deadline += Date.now() - began;
       this.unfinished.delete(result);
     });
@@ -333,18 +299,18 @@ class Taken {
     return result;
   }
 
-  async poll(command, popWithReceipt, until) {
-    const isLost = (error) => /^LOST /.test(error.message) || Promise.reject(error);
-    for (; !this.isGivenUp; await sleep(50)) {
-      const [value, receipt] = await running.run(undefined, popOnce, popWithReceipt);
-      if (value === null || value.size === 0 || (Array.isArray(value) && value.length === 0)) {
-        if (Date.now() >= until) return value;
-        continue;
+  async poll(command, popOnce, mayHaveJob, until) {
+    while (!this.isGivenUp) {
+      const value = await running.run(undefined, untilAnswered, popOnce);
+      if (!(value === null || value.size === 0 || (Array.isArray(value) && value.length === 0))) {
+        this.pops.add({ command, value, isGiven: true });
+        return value;
       }
-      const pop = { command, value, isGiven: true };
-      this.pops.add(pop);
-      if (!(await untilAnswered(() => call(this.redis, "ED.FATE", this.key, receipt).then(() => false, isLost)))) return value;
-      this.pops.delete(pop);
+      // Even a pop that finds nothing logs its id, so the wait only reads.
+      do {
+        if (Date.now() >= until) return value;
+        await sleep(50);
+      } while (!this.isGivenUp && !(await mayHaveJob().catch(() => true)));
     }
     throw new Error("`read` has ended before its pop.");
   }
@@ -362,16 +328,22 @@ class Taken {
   }
 }
 
+// The keys that a blocking pop waits for.
+function keysOf([name, ...args]) {
+  if (/mpop$/i.test(name)) return args.slice(2, 2 + Number(args[1]));
+  return args.slice(0, /(move|push)$/i.test(name) ? 1 : -1);
+}
+
 class Unanswered extends Error {}
 
-// Asks again through a failover. `EXECABORT` comes after another caller's lost `WATCH`.
-async function untilAnswered(ask) {
-  for (const deadline = Date.now() + 30_000; ; await sleep(50)) {
+// Sends a pop until it is answered, or its id is about to expire.
+async function untilAnswered(popOnce) {
+  for (const [id, deadline] = [randomUUID(), Date.now() + 540_000]; ; await sleep(50)) {
     try {
-      return await ask();
+      return await popOnce(id);
     } catch (cause) {
-      if (cause instanceof ReplyError && !MAY_PASS.test(cause.message) && !/^(EXECABORT|UNKNOWN) /.test(cause.message)) throw cause;
-      if (Date.now() > deadline) throw new Unanswered("The shard has not answered for 30 s.", { cause });
+      if (cause instanceof ReplyError && !MAY_PASS.test(cause.message) && !/^UNKNOWN /.test(cause.message)) throw cause;
+      if (Date.now() > deadline) throw new Unanswered("The shard has not answered for 9 minutes.", { cause });
     }
   }
 }

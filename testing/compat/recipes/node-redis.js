@@ -121,36 +121,6 @@ function forbidTaking(args) {
   if (SCRIPTS.test(name)) Object.defineProperty(args, 0, { get, set: (other) => (name = other) });
 }
 
-// Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
-const POP_ONCE = `
-if not redis.acl_check_cmd('SET', KEYS[1], '') then return redis.error_reply('NOPERM this pop needs SET too') end
-local copy = redis.call('GET', KEYS[1])
-if copy then return (cmsgpack.unpack(copy)) end
-if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
-local popped = redis.pcall(unpack(ARGV))
-if type(popped) == 'string' or (popped and not popped.err and next(popped.set or popped)) then
-  redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
-end
-return popped`;
-
-// A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job.
-async function popOnce(popWithReceipt) {
-  try {
-    return await untilAnswered(() => popWithReceipt(true));
-  } catch (error) {
-    if (!/maxmemory|DISKFULL|too much work/.test(error.message)) throw error;
-  }
-  return popWithReceipt(false).catch((cause) => {
-    throw new Unanswered(`A pop with no copy has failed, and may have been applied: ${cause.message}`, { cause });
-  });
-}
-
-// A new key in the slot of `key`.
-function copyKeyOf(key) {
-  const [before, after] = /^[^{]*\{[^}]+\}/.test(key) ? ["", ""] : ["{", "}"];
-  return Buffer.concat([before, key, `${after}:popped:${randomUUID()}`].map((part) => Buffer.from(part)));
-}
-
 // Hands each pop within a `durably` to its `Taken`.
 function divertPops(redis) {
   const { _self: core, Multi } = redis;
@@ -173,20 +143,17 @@ function divertPops(redis) {
     const { firstKey: key, redisArgs, preserve } = parser;
     // The call names the function that shapes its reply only to the client that it runs on.
     const shape = makeCall(parser)({ _executeCommand: (...args) => args[3], sendCommand() {} });
-    const copy = copyKeyOf(key);
-    function popWithReceipt(keepsCopy) {
+    function popOnce(id) {
       const transaction = redis.withCommandOptions(options).multi();
-      const script = keepsCopy ? ["EVAL", POP_ONCE, "1", copy] : [];
-      transaction.addCommand(key, false, Object.assign([...script, ...redisArgs], { preserve }), shape);
-      transaction.addCommand(key, false, ["ED.MARK", key, "SHARD"]);
-      return transaction.exec().catch((error) => Promise.reject(error.replies?.[error.errorIndexes[0]] ?? error));
+      transaction.addCommand(key, false, ["ED.ONCE", key, id]);
+      transaction.addCommand(key, false, Object.assign([...redisArgs], { preserve }), shape);
+      return transaction.exec().then(([, value]) => value, (error) => Promise.reject(error.replies?.[error.errorIndexes[0]] ?? error));
     }
-    const dropCopy = (value) => redis.sendCommand(key, false, ["DEL", copy]).then(() => value, () => value);
-    return taken.pop(redisArgs, popWithReceipt).then(dropCopy);
+    return taken.pop(redisArgs, popOnce, (keys) => redis.sendCommand(key, false, ["EXISTS", ...keys]));
   };
 }
 
-// The pops of one `durably`. A failed sync does not say whether a pop was lost, so each pop asks for its own fate.
+// The pops of one `durably`. Each has an id, so it takes one job however often it is sent, and its reply is durable.
 // When `read` runs again, its pops give what they gave before.
 class Taken {
   pops = new Set();
@@ -199,15 +166,15 @@ class Taken {
     Object.assign(this, { redis, key });
   }
 
-  // `popWithReceipt` runs the pop in a transaction, where it never waits.
-  pop(words, popWithReceipt) {
+  // `popOnce` runs the pop with an id, in a transaction, where it never waits. `exists` sends `EXISTS` for whole keys.
+  pop(words, popOnce, exists) {
     if (this.isNested) return Promise.reject(new Error("The outer `durably` may run again, so an inner one must not pop."));
     const command = JSON.stringify(words);
     const earlier = [...this.pops].find((pop) => !pop.isGiven && pop.command === command);
     if (earlier) return Promise.resolve(Object.assign(earlier, { isGiven: true }).value);
     const seconds = /^b/i.test(words[0]) ? Number(words.at(/mpop$/i.test(words[0]) ? 1 : -1)) || Infinity : 0;
     const began = Date.now();
-    const result = this.poll(command, popWithReceipt, began + 1000 * seconds).finally(() => {
+    const result = this.poll(command, popOnce, () => exists(keysOf(words)), began + 1000 * seconds).finally(() => {
       this.deadline += Date.now() - began;
       this.unfinished.delete(result);
     });
@@ -215,18 +182,18 @@ class Taken {
     return result;
   }
 
-  async poll(command, popWithReceipt, until) {
-    const isLost = (error) => /^LOST /.test(error.message) || Promise.reject(error);
-    for (; !this.isGivenUp; await sleep(50)) {
-      const [value, receipt] = await running.run(undefined, popOnce, popWithReceipt);
-      if (value === null || value.size === 0 || (Array.isArray(value) && value.length === 0)) {
-        if (Date.now() >= until) return value;
-        continue;
+  async poll(command, popOnce, mayHaveJob, until) {
+    while (!this.isGivenUp) {
+      const value = await running.run(undefined, untilAnswered, popOnce);
+      if (!(value === null || value.size === 0 || (Array.isArray(value) && value.length === 0))) {
+        this.pops.add({ command, value, isGiven: true });
+        return value;
       }
-      const pop = { command, value, isGiven: true };
-      this.pops.add(pop);
-      if (!(await untilAnswered(() => call(this.redis, "ED.FATE", this.key, receipt).then(() => false, isLost)))) return value;
-      this.pops.delete(pop);
+      // Even a pop that finds nothing logs its id, so the wait only reads.
+      do {
+        if (Date.now() >= until) return value;
+        await sleep(50);
+      } while (!this.isGivenUp && !(await mayHaveJob().catch(() => true)));
     }
     throw new Error("`read` has ended before its pop.");
   }
@@ -244,16 +211,22 @@ class Taken {
   }
 }
 
+// The keys that a blocking pop waits for.
+function keysOf([name, ...args]) {
+  if (/mpop$/i.test(name)) return args.slice(2, 2 + Number(args[1]));
+  return args.slice(0, /(move|push)$/i.test(name) ? 1 : -1);
+}
+
 class Unanswered extends Error {}
 
-// Asks again through a failover. `EXECABORT` comes after another caller's lost `WATCH`.
-async function untilAnswered(ask) {
-  for (const deadline = Date.now() + 30_000; ; await sleep(50)) {
+// Sends a pop until it is answered, or its id is about to expire.
+async function untilAnswered(popOnce) {
+  for (const [id, deadline] = [randomUUID(), Date.now() + 540_000]; ; await sleep(50)) {
     try {
-      return await ask();
+      return await popOnce(id);
     } catch (cause) {
-      if (cause instanceof ErrorReply && !MAY_PASS.test(cause.message) && !/^(EXECABORT|UNKNOWN) /.test(cause.message)) throw cause;
-      if (Date.now() > deadline) throw new Unanswered("The shard has not answered for 30 s.", { cause });
+      if (cause instanceof ErrorReply && !MAY_PASS.test(cause.message) && !/^UNKNOWN /.test(cause.message)) throw cause;
+      if (Date.now() > deadline) throw new Unanswered("The shard has not answered for 9 minutes.", { cause });
     }
   }
 }

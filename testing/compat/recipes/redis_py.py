@@ -1,6 +1,5 @@
 """A durable read (read, sync, then act) with redis-py."""
 
-import re
 import ssl
 import time
 import uuid
@@ -8,7 +7,6 @@ from bisect import bisect
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
-from functools import partial
 from typing import Any
 
 from redis import SSLConnection, exceptions
@@ -23,21 +21,7 @@ PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeli
 TAKEN = ContextVar("taken", default=None)  # What the running `durably` has popped.
 TIMEOUT_AT = dict.fromkeys(["BLPOP", "BRPOP", "BZPOPMIN", "BZPOPMAX", "BLMOVE", "BRPOPLPUSH"], -1) | {"BLMPOP": 1, "BZMPOP": 1}
 POPS = {"LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "LMPOP", "ZMPOP", "LMOVE", "RPOPLPUSH", "GETDEL", "HGETDEL", *TIMEOUT_AT}
-NO_COPY = re.compile("maxmemory|DISKFULL|too much work")
 PIECE_BYTES = 32 << 10  # This much fits in the sockets' buffers.
-
-# Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
-POP_ONCE = """
-if not redis.acl_check_cmd('SET', KEYS[1], '') then return redis.error_reply('NOPERM this pop needs SET too') end
-local copy = redis.call('GET', KEYS[1])
-if copy then return (cmsgpack.unpack(copy)) end
-if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
-local popped = redis.pcall(unpack(ARGV))
-if type(popped) == 'string' or (popped and not popped.err and next(popped.set or popped)) then
-  redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
-end
-return popped
-"""
 
 
 class TrustingOnly(SSLConnection):
@@ -213,7 +197,7 @@ def connect(host, port, password=None, ca_file=None, cluster_id=None):
 
 
 class Taken:
-    """The pops of one `durably`. A failed sync does not say whether a pop was lost, so each pop asks for its own fate.
+    """The pops of one `durably`. Each has an id, so it takes one job however often it is sent, and its reply is durable.
 
     When `read` runs again, its pops give what they gave before.
     """
@@ -234,74 +218,53 @@ class Taken:
             raise exceptions.DataError("The outer `durably` may run again, so an inner one must not pop.")
         began, at = time.monotonic(), TIMEOUT_AT.get(args[0].upper())
         deadline = began + ((float(args[at]) or float("inf")) if at else 0)
-        key = self.redis.encoder.encode(self.key)
-        copy = (key if re.match(rb"[^{]*\{[^}]+\}", key) else b"{%s}" % key) + f":popped:{uuid.uuid4()}".encode()
         try:
             while args not in (unused := [command for command, _ in self.pops[self.given :]]):
-                value, receipt = self.pop_once(copy, args, options)
-                if value not in (None, [], set()):
+                if (value := self.pop_once(args, options)) not in (None, [], set()):
                     self.pops.append((args, value))
-                    if until_answered(partial(self.has_survived, receipt)):
-                        with suppress(exceptions.ResponseError, *NO_REPLY):
-                            self.redis.delete(copy)
-                    else:
-                        self.pops.pop()
-                elif time.monotonic() >= deadline:
+                elif not self.await_key(keys_of(args), deadline):
                     return value
-                else:
-                    time.sleep(0.05)
         finally:
             self.waited += time.monotonic() - began
         self.pops.insert(self.given, self.pops.pop(self.given + unused.index(args)))
         self.given += 1
         return self.pops[self.given - 1][1]
 
-    def pop_once(self, copy: bytes, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
-        """A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job."""
-        try:
-            return until_answered(lambda: self.pop_with_receipt(copy, args, options))
-        except exceptions.ResponseError as error:
-            if not NO_COPY.search(str(error)):
-                raise
-        try:
-            return self.pop_with_receipt(None, args, options)
-        except (exceptions.ResponseError, *NO_REPLY) as error:
-            raise RuntimeError(f"A pop with no copy has failed, and may have been applied: {error}") from error
-
-    def pop_with_receipt(self, copy: bytes | None, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
-        """A pop never waits in a transaction."""
-        with RedisCluster.pipeline(self.redis, transaction=True) as transaction:
-            if copy is None:
-                return transaction.execute_command(*args, **options).execute_command("ED.MARK", self.key).execute()
-            transaction.execute_command("EVAL", POP_ONCE, 1, copy, *args)
-            transaction.execute_command("ED.MARK", self.key)
-            value, receipt = transaction.execute()
+    def pop_once(self, args: tuple[Any, ...], options: dict[str, Any]) -> Any:
+        """Sends the pop until it is answered, or its id is about to expire. That error is not one that `durably` retries."""
+        pop_id, deadline = str(uuid.uuid4()), time.monotonic() + 540
+        while True:
+            try:
+                with RedisCluster.pipeline(self.redis, transaction=True) as transaction:  # A pop never waits in one.
+                    transaction.execute_command("ED.ONCE", self.key, pop_id)
+                    transaction.execute_command(*args)
+                    value = transaction.execute()[1]
+                break
+            except (exceptions.ResponseError, *NO_REPLY) as error:
+                if not (isinstance(error, NO_REPLY) or code_of(error) in {*MAY_PASS, "UNKNOWN"}):
+                    raise
+                if time.monotonic() > deadline:
+                    raise TimeoutError("The shard has not answered for 9 minutes.") from error
+            time.sleep(0.05)
         shape = self.redis.get_redis_connection(self.redis.get_random_node()).response_callbacks.get(args[0])
-        return [shape(value, **{name: it for name, it in options.items() if name != "keys"}) if shape else value, receipt]
+        return shape(value, **{name: it for name, it in options.items() if name != "keys"}) if shape else value
 
-    def has_survived(self, receipt: str) -> bool:
-        try:
-            self.redis.execute_command("ED.FATE", self.key, receipt)
-        except exceptions.ResponseError as error:
-            if error.status_code != "LOST":
-                raise
-            return False
-        return True
+    def await_key(self, keys: tuple[Any, ...], deadline: float) -> bool:
+        """Returns whether to pop again. Even a pop that finds nothing logs its id, so this only reads."""
+        while time.monotonic() < deadline:
+            time.sleep(0.05)
+            with suppress(exceptions.ResponseError, *NO_REPLY):
+                if not RedisCluster.execute_command(self.redis, "EXISTS", *keys):
+                    continue
+            return True
+        return False
 
 
-def until_answered(ask: Callable[[], Any]) -> Any:
-    """Asks again through a failover. The error after 30 s is not one that `durably` retries."""
-    deadline = time.monotonic() + 30
-    while True:
-        try:
-            return ask()
-        except (exceptions.ResponseError, *NO_REPLY) as error:
-            is_aborted = isinstance(error, exceptions.ExecAbortError)  # As after another client's lost `WATCH`.
-            if not (isinstance(error, NO_REPLY) or is_aborted or code_of(error) in {*MAY_PASS, "UNKNOWN"}):
-                raise
-            if time.monotonic() > deadline:
-                raise TimeoutError("The shard has not answered for 30 s.") from error
-        time.sleep(0.05)
+def keys_of(pop: tuple[Any, ...]) -> tuple[Any, ...]:
+    """The keys that a blocking pop waits for."""
+    if pop[0].upper() in {"BLMPOP", "BZMPOP"}:
+        return pop[3 : 3 + int(pop[2])]
+    return pop[1:2] if pop[0].upper() in {"BLMOVE", "BRPOPLPUSH"} else pop[1:-1]
 
 
 def durably(redis: Cluster, key: str, read: Callable[[], Any]) -> Any:

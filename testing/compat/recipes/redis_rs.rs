@@ -18,18 +18,10 @@ const TIMEOUT: Duration = Duration::from_secs(6);
 /// How long to keep trying through a failover, and (below) the pause between two tries.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(50);
+/// How long to keep sending a pop. Its id lasts a minute longer.
+const POP_PATIENCE: Duration = Duration::from_secs(540);
 const POPS: &str = "LPOP RPOP SPOP ZPOPMIN ZPOPMAX LMPOP ZMPOP BLPOP BRPOP BZPOPMIN BZPOPMAX BLMPOP BZMPOP \
     LMOVE RPOPLPUSH BLMOVE BRPOPLPUSH GETDEL HGETDEL";
-/// Runs the pop in `ARGV`. The key keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
-const POP_ONCE: &str = "
-if not redis.acl_check_cmd('SET', KEYS[1], '') then return redis.error_reply('NOPERM this pop needs SET too') end
-local copy = redis.call('GET', KEYS[1])
-if copy then return (cmsgpack.unpack(copy)) end
-local popped = redis.pcall(unpack(ARGV))
-if type(popped) == 'string' or (popped and not popped.err and next(popped)) then
-  redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
-end
-return popped";
 
 /// A connection that sends every pipeline as a transaction. A change of leader can fall in the middle of a plain
 /// pipeline, and redis-rs then sends all of it again, with the writes that were applied.
@@ -249,7 +241,7 @@ async fn keep_looking_for_leaders(mut redis: ClusterConnection) {
     }
 }
 
-/// The pops of one `durably`. A failed sync does not say whether a pop was lost, so each pop asks for its own fate.
+/// The pops of one `durably`. Each has an id, so it takes one job however often it is sent, and its reply is durable.
 #[derive(Default)]
 struct Taken {
     key: String,
@@ -272,45 +264,54 @@ impl Taken {
             self.given.push((request, value.clone()));
             return Ok(value);
         }
-        let copy = copy_key_of(&self.key);
+        let is_over = || began.elapsed().as_secs_f64() >= seconds_to_wait(command);
         let value = loop {
-            let (value, receipt) = pop_once(redis, &self.key, &copy, command).await?;
+            let value = pop_once(redis, &self.key, command).await?;
             if value != Value::Nil && value.as_sequence().is_none_or(|elements| !elements.is_empty()) {
-                self.given.push((request.clone(), value.clone()));
-                if has_survived(redis, &self.key, &receipt).await? {
-                    _ = cmd("DEL").arg(&copy).exec_async(redis).await;
-                    break value;
-                }
-                self.given.pop();
-            } else if began.elapsed().as_secs_f64() >= seconds_to_wait(command) {
+                self.given.push((request, value.clone()));
+                break value;
+            } else if !await_key(redis, command, is_over).await {
                 break value;
             }
-            tokio::time::sleep(PAUSE).await;
         };
         self.waited += began.elapsed();
         Ok(value)
     }
 }
 
-/// Returns the reply and its receipt. A pop never waits in a transaction.
-async fn pop_once(redis: &mut ClusterConnection, key: &str, copy: &str, pop: &Cmd) -> RedisResult<(Value, String)> {
-    let with_mark = |command: &Cmd| redis::pipe().atomic().add_command(command.clone()).cmd("ED.MARK").arg(key).clone();
-    let with_copy = with_mark(cmd("EVAL").arg(POP_ONCE).arg(1).arg(copy).arg(Vec::from_iter(words_of(pop))));
-    match until_answered(redis, &with_copy).await {
-        Err(error)
-            if ["maxmemory", "DISKFULL", "too much work"].iter().any(|words| error.to_string().contains(words)) => {}
-        replies => return replies,
+/// Sends `pop` until it is answered, or its id is about to expire. That error is not one that `durably` retries.
+async fn pop_once(redis: &mut ClusterConnection, key: &str, pop: &Cmd) -> RedisResult<Value> {
+    let (began, [high, low]) = (Instant::now(), [(); 2].map(|()| RandomState::new().hash_one(key)));
+    // A pop never waits in a transaction.
+    let mut transaction = redis::pipe();
+    transaction.cmd("ED.ONCE").arg(key).arg(format!("{high:x}-{low:x}")).add_command(pop.clone());
+    loop {
+        match exec(redis, &transaction).await.and_then(|mut replies| replies.remove(1).extract_error()) {
+            Err(error) if may_pass(&error) || error.code() == Some("UNKNOWN") => {
+                if began.elapsed() > POP_PATIENCE {
+                    return Err((ErrorKind::Client, "the shard has not answered in time", error.to_string()).into());
+                }
+                tokio::time::sleep(PAUSE).await;
+            }
+            reply => return reply,
+        }
     }
-    // A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job.
-    let words = "a pop with no copy has failed, and may have been applied";
-    with_mark(pop).query_async(redis).await.map_err(|error| (ErrorKind::Client, words, error.to_string()).into())
 }
 
-/// A new key in the slot of `key`.
-fn copy_key_of(key: &str) -> String {
-    let has_tag = key.split_once('{').and_then(|(_, rest)| rest.find('}')) > Some(0);
-    let id = RandomState::new().hash_one(key);
-    if has_tag { format!("{key}:popped:{id:x}") } else { format!("{{{key}}}:popped:{id:x}") }
+/// Returns whether to send the blocking `pop` again. Even a pop that finds nothing logs its id, so this only reads.
+async fn await_key(redis: &mut ClusterConnection, pop: &Cmd, is_over: impl Fn() -> bool) -> bool {
+    let words = Vec::from_iter(words_of(pop));
+    while !is_over() {
+        let keys = match is_named(pop, "BLMPOP BZMPOP") {
+            true => &words[3..][..String::from_utf8_lossy(words[2]).parse().unwrap_or(1)],
+            false => &words[1..if is_named(pop, "BLMOVE BRPOPLPUSH") { 2 } else { words.len() - 1 }],
+        };
+        tokio::time::sleep(PAUSE).await;
+        if cmd("EXISTS").arg(keys).query_async(redis).await != Ok(0) {
+            return true;
+        }
+    }
+    false
 }
 
 fn seconds_to_wait(pop: &Cmd) -> f64 {
@@ -320,37 +321,6 @@ fn seconds_to_wait(pop: &Cmd) -> f64 {
     };
     let Some(Arg::Simple(timeout)) = timeout else { return 0.0 };
     String::from_utf8_lossy(timeout).parse().ok().filter(|&seconds| seconds > 0.0).unwrap_or(f64::INFINITY)
-}
-
-async fn until_answered(redis: &mut ClusterConnection, transaction: &Pipeline) -> RedisResult<(Value, String)> {
-    let began = Instant::now();
-    loop {
-        match exec(redis, transaction).await.and_then(|replies| Value::Array(replies).extract_error()) {
-            Err(error) => pause_after(error, began).await?,
-            Ok(replies) => return Ok(redis::from_redis_value(replies)?),
-        }
-    }
-}
-
-async fn has_survived(redis: &mut ClusterConnection, key: &str, receipt: &str) -> RedisResult<bool> {
-    let began = Instant::now();
-    loop {
-        match cmd("ED.FATE").arg(key).arg(receipt).exec_async(redis).await {
-            Err(error) if error.code() != Some("LOST") => pause_after(error, began).await?,
-            fate => return Ok(fate.is_ok()),
-        }
-    }
-}
-
-/// Fails if another try is futile, with an error that `durably` does not retry. `EXECABORT` can follow a lost `WATCH`.
-async fn pause_after(error: RedisError, began: Instant) -> RedisResult<()> {
-    if !may_pass(&error) && !matches!(error.code(), Some("EXECABORT" | "UNKNOWN")) {
-        return Err(error);
-    } else if began.elapsed() > PATIENCE {
-        return Err((ErrorKind::Client, "the shard has not answered in time", error.to_string()).into());
-    }
-    tokio::time::sleep(PAUSE).await;
-    Ok(())
 }
 
 /// Returns the result of `read` once no failover can erase it. `read` may read or pop any keys in the slot of `key`.

@@ -1,4 +1,4 @@
-// Reads from replicas with ioredis. See crates/edkv/tests/e2e/replica_reads.rs.
+// Reads from replicas with ioredis. See crates/edkv/tests/e2e/commands/replica_reads.rs.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";

@@ -1,4 +1,4 @@
-"""Reads from replicas with a Python library. See crates/edkv/tests/e2e/replica_reads.rs."""
+"""Reads from replicas with a Python library. See crates/edkv/tests/e2e/commands/replica_reads.rs."""
 
 import sys
 import time

@@ -1,5 +1,5 @@
 // ioredis and node-redis, with faults at chosen points: `node faults.js SCENARIO HOST:PORT...`.
-// crates/edkv/tests/e2e/holding/recipes.rs runs this, and brings about each fault that it prints.
+// crates/edkv/tests/e2e/libraries/holding/recipes.rs runs this, and brings about each fault that it prints.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -80,9 +80,10 @@ const scenarios = {
     const operator = new Redis(port, host);
     for (const [recipe, pop] of [[ioredis, "zpopmin"], [nodeRedis, "zPopMinCount"]]) {
       const redis = await recipe.connect(host, port);
-      const fill = () => Promise.all(Array.from({ length: 20_000 }, (_, job) => operator.zadd("todo", job, `job${job}`)));
-      const expected = await fill().then(() => redis[pop]("todo", 20_000));
-      assert.deepEqual(await fill().then(() => recipe.durably(redis, "todo", () => redis[pop]("todo", 20_000))), expected);
+      // No log entry can hold the reply.
+      const fill = () => Promise.all(Array.from({ length: 20_000 }, (_, job) => operator.zadd("todo", job, `${job}`.padStart(1000, "0"))));
+      await assert.rejects(fill().then(() => recipe.durably(redis, "todo", () => redis[pop]("todo", 20_000))), /too much|exceed/);
+      assert.equal(await operator.zcard("todo"), 20_000);
     }
   },
 
@@ -93,7 +94,8 @@ const scenarios = {
     while (await operator.append("probe", "x").then(() => true, (error) => !/^DISKFULL/.test(error.message))) await sleep(20);
     for (const [recipe, pop] of [[ioredis, "lpop"], [nodeRedis, "lPop"]]) {
       const redis = await recipe.connect(host, port);
-      assert.equal(await recipe.durably(redis, "todo", () => redis[pop]("todo")), job);
+      await assert.rejects(recipe.durably(redis, "todo", () => redis[pop]("todo")), /DISKFULL/);
+      assert.deepEqual(await operator.lrange("todo", 0, -1), [job, job, job]);
     }
   },
 

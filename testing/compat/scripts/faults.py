@@ -1,6 +1,6 @@
 """The recipes for redis-py and Celery, with faults at chosen points: `python3 faults.py SCENARIO HOST:PORT...`.
 
-crates/edkv/tests/e2e/holding/recipes.rs runs this, and brings about each fault that it prints.
+crates/edkv/tests/e2e/libraries/holding/recipes.rs runs this, and brings about each fault that it prints.
 """
 
 import contextlib
@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest import TestCase
 from unittest.mock import patch
 
 from celery import Celery  # type: ignore[import-untyped]
@@ -146,19 +147,20 @@ def lost_pops() -> None:
 
 
 def uncopied_pops() -> None:
-    """A user who may keep no copy takes nothing. A pop that is too large to copy is served."""
+    """A pop whose reply is too large to log takes nothing. A user needs no right but that to pop."""
     host, port = seeds[0].split(":")
     redis = connect(host, int(port))
+    # No log entry can hold the reply.
     for first in range(0, 20_000, 1000):
-        redis.zadd("todo", {f"job{number}": number for number in range(first, first + 1000)})
-    redis.execute_command("ACL SETUSER", "worker", "on", ">secret", "~*", "+@all", "-set")
+        redis.zadd("todo", {f"{number:01000}": number for number in range(first, first + 1000)})
+    with TestCase().assertRaisesRegex(ResponseError, "too much|exceed"):
+        durably(redis, "todo", lambda: redis.zpopmin("todo", 20_000))
+    assert redis.zcard("todo") == 20_000
+    redis.execute_command("ACL SETUSER", "worker", "on", ">secret", "~*", "+@all", "-set", "-eval")
     worker = type(redis)(host, int(port), username="worker", password="secret")
-    try:
-        outcome = durably(worker, "todo", lambda: worker.zpopmin("todo"))
-    except ResponseError as error:
-        outcome = error
-    assert "needs SET" in str(outcome), outcome
-    assert len(durably(redis, "todo", lambda: redis.zpopmin("todo", 20_000))) == 20_000
+    first = worker.zrange("todo", 0, 0, withscores=True)
+    popped = durably(worker, "todo", lambda: worker.zpopmin("todo"))
+    assert list(map(tuple, popped)) == list(map(tuple, first)), str(popped)[-50:]
 
 
 def full_disk() -> None:
@@ -168,7 +170,9 @@ def full_disk() -> None:
     fault("fill a0")
     while "DISKFULL" not in str(redis.pipeline().append("probe", "x").execute(raise_on_error=False)[0]):
         time.sleep(0.02)
-    assert durably(redis, "todo", lambda: redis.lpop("todo")) == job
+    with TestCase().assertRaisesRegex(ResponseError, "DISKFULL"):
+        durably(redis, "todo", lambda: redis.lpop("todo"))
+    assert redis.lrange("todo", 0, -1) == [job, job]
 
 
 def end_chord(number: int) -> bool:

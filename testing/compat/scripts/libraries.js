@@ -1,5 +1,5 @@
 // Node.js libraries that are built on scripts, each through a failover: `node libraries.js NAME HOST:PORT`.
-// crates/edkv/tests/e2e/script_libraries.rs runs this, and kills the leader.
+// crates/edkv/tests/e2e/libraries/on_scripts.rs runs this, and kills the leader.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";

@@ -1,4 +1,4 @@
-"""redis-py's Pub/Sub, through a failover. crates/edkv/tests/e2e/script_libraries.rs runs this, and kills the leader."""
+"""redis-py's Pub/Sub, through a failover. crates/edkv/tests/e2e/libraries/on_scripts.rs runs this, and kills the leader."""
 
 import sys
 

@@ -1,4 +1,4 @@
-"""Celery, through a failover. crates/edkv/tests/e2e/script_libraries.rs runs this, and kills the leader."""
+"""Celery, through a failover. crates/edkv/tests/e2e/libraries/on_scripts.rs runs this, and kills the leader."""
 
 import os
 import sys

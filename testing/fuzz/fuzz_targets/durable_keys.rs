@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     assert_eq!(String::from(patterns.clone()).parse().as_ref(), Ok(&patterns));
 
     let mut store = Store::new(1);
-    store.announce_durable_rule(&DurableRule { version: 1, patterns: patterns.as_str().into(), users: String::new() });
+    store.announce_durable_rule(&DurableRule { version: 1, patterns: patterns.as_str().into(), ..Default::default() });
     let context = Context { now_ms: 0, uncertainty_ms: 0, index: 1, room: 0, memory_room: 0, growth: Growth::ANY };
     let outcome = store.execute(lookup(b"get").unwrap(), &[b"get", key.as_bytes()], context, &mut Default::default());
     let matches =

@@ -31,6 +31,7 @@ const KINDS: &[fn(&[u8])] = &[
     as_text::<edkv_wire::Versions>,
     |name| _ = edkv_wire::history_of_feed(name),
     as_cluster_file,
+    in_json::<Vec<edkv_wire::slow::SlowRequest>>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::{Boot, Config, NodeId, Time};
-use edkv_core::flow::Limits;
+use edkv_core::flow::Flow;
 use edkv_core::replica::{
     DurabilityQuery, FirstReplica, Now, Output, PeerMessage, Shard, Start, Target, Wait, create_replicas,
 };
@@ -57,7 +57,7 @@ enum Edit {
 
 struct Machine {
     shard: Shard,
-    limits: Limits,
+    flow: Flow,
     log: Log,
     disk: MemDisk,
     tmpfs: MemDisk,
@@ -123,12 +123,12 @@ impl Machine {
             Shard::recover(Start { shard: 0, node, config, boot, hash_seed: None }, Some(&recovered), || now).unwrap();
         shard.configure_feed(edkv_store::FeedSetting { keep: 1 << 10, version: 0 });
         shard.set_home(NodeId(0));
-        Self { shard, limits: Limits::default(), log, disk, tmpfs }
+        Self { shard, flow: Flow::default(), log, disk, tmpfs }
     }
 
     fn work(&mut self, now: Now, send: impl FnMut(NodeId, PeerMessage)) {
         let (mut output, mut batch) = (Output::default(), Batch::new());
-        self.shard.poll_ready(now, true, &mut self.limits, &mut output);
+        self.shard.poll_ready(now, true, &mut self.flow, &mut output);
         if let Some(token) = output.deliver(0, &mut batch, send) {
             self.log.write([&batch]).unwrap();
             self.shard.flushed(now, token);

@@ -13,7 +13,9 @@ use edkv_log::MemDisk;
 
 const OLD_IDENTITY: &[u8] = include_bytes!("../../../crates/edkv/tests/samples/version-2/data/identity");
 const WATCHWORDS: &str = "00000000\n3\n3\n[[0,{\"sealed\":[0,1,2],\"digest\":null}]]";
-const OPERATIONS: &str = r#"{"finalize":{"version":3,"nodes":["a0"]}}
+const OPERATIONS: &str = r#"{"finalize":{"version":4,"nodes":["a0"]}}
+{"role":{"role":"stopped","id":"7","seen":1000}}
+{"role":{"role":{"following":"import"},"id":"7","seen":1000}}
 {"split":100}
 {"add":{"id":"a1","zone":"a","client":"a1:1","peer":"a1:2"}}
 {"set":{"name":"feed_keys","value":"trip:* fare:*"}}
@@ -26,8 +28,9 @@ static HEALTHY: LazyLock<(MemDisk, Placement)> = LazyLock::new(|| {
     let disk = MemDisk::new();
     disk.put_file("identity", OLD_IDENTITY.into());
     let mut old = load_placement(&disk).unwrap().unwrap();
-    // A shard can be split only once its leader has reported this.
-    old.shards[0].history.id = Some(old.cluster_id);
+    // A shard can be split, and the role changed, only once the leaders have reported this.
+    let id = Some(old.cluster_id);
+    old.shards.iter_mut().chain([&mut old.meta_group]).for_each(|placed| placed.history.id = id);
     let apply = |it: Placement, line| it.apply(&serde_json::from_str(line).unwrap()).unwrap().unwrap_or(it);
     let changed = OPERATIONS.lines().fold(old.clone(), apply);
     save_placement(&disk, &changed).unwrap();

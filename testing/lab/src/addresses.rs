@@ -5,7 +5,7 @@
 //! range.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, anyhow};
@@ -43,6 +43,12 @@ impl Addresses {
             [self.advertised(self.client), self.peer, self.http].map(|address| address.to_string());
         let replica = self.replica.map(|address| self.advertised(address).to_string());
         NodeEntry { id, zone, client, peer, http: Some(http), replica }
+    }
+
+    /// What the clients of the zone with this `number`, from 1, dial in place of `client`.
+    pub(crate) fn for_zone(self, number: u32) -> SocketAddr {
+        let IpAddr::V4(ip) = self.peer.ip() else { unreachable!("a lab has only IPv4 addresses") };
+        (Ipv4Addr::from_bits(ip.to_bits() + (number << 8)), self.client.port()).into()
     }
 
     /// What clients are told to dial, to reach `client` or `replica`.

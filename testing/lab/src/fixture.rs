@@ -12,6 +12,7 @@ use edkv_secure::Credentials;
 use crate::addresses::{AddressPlan, Extras};
 use crate::reaper::Reaper;
 use crate::relay::RelayPool;
+use crate::wire::{self, Namespaces};
 use crate::{Network, Options, Secrets};
 
 /// What all the nodes of a cluster share.
@@ -20,7 +21,10 @@ pub(crate) struct Fixture {
     pub(crate) dir: PathBuf,
     pub(crate) cluster_path: PathBuf,
     pub(crate) runtime_dir: PathBuf,
+    /// Removed when the lab ends. It may not exist yet.
+    pub(crate) temporary_dir: PathBuf,
     pub(crate) relay: RelayPool,
+    pub(crate) wire: Option<Namespaces>,
     pub(crate) reaper: Reaper,
     pub(crate) secrets: Option<Secrets>,
     pub(crate) addresses: AddressPlan,
@@ -33,7 +37,7 @@ impl Fixture {
         let (runtime_dir, temporary_dir) =
             (Path::new("/dev/shm").join(&unique), env::temp_dir().join(unique + ".data"));
         let dir = path::absolute(options.dir.as_ref().unwrap_or(&temporary_dir))?;
-        let reaper = Reaper::start(&[runtime_dir.clone(), temporary_dir])?;
+        let reaper = Reaper::start(&[runtime_dir.clone(), temporary_dir.clone()])?;
 
         fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir_lock = File::open(&dir)?;
@@ -45,7 +49,12 @@ impl Fixture {
             Some(port) => AddressPlan::starting_at(port, nodes, spares, extras)?,
             None => AddressPlan::claim(nodes + spares, extras)?,
         };
-        if !options.has_relay {
+        if options.wire.is_some() {
+            for (place, node) in addresses.nodes.iter_mut().enumerate() {
+                node.peer.set_ip(wire::address_of(place).into());
+                node.listen_peer = node.peer;
+            }
+        } else if !options.has_relay {
             addresses.nodes.iter_mut().for_each(|node| node.peer = node.listen_peer);
         }
         let mut network = Network::default();
@@ -56,7 +65,24 @@ impl Fixture {
         let secrets = addresses.nodes.first().filter(|_| options.secure);
         let secrets = secrets.map(|first| Secrets::create(&dir.join("secrets"), first.client.ip())).transpose()?;
         let cluster_path = dir.join("cluster.toml");
-        Ok(Self { options, dir, cluster_path, runtime_dir, relay, reaper, secrets, addresses, _dir_lock: dir_lock })
+        let mut fixture = Self {
+            options,
+            dir,
+            cluster_path,
+            runtime_dir,
+            temporary_dir,
+            relay,
+            wire: None,
+            reaper,
+            secrets,
+            addresses,
+            _dir_lock: dir_lock,
+        };
+        if let Some(wire) = fixture.options.wire.clone() {
+            let hosts = fixture.entries().into_iter().map(|entry| entry.id).collect();
+            fixture.wire = Some(Namespaces::new(wire, hosts, fixture.relay.shared_network())?);
+        }
+        Ok(fixture)
     }
 
     pub(crate) fn credentials(&self) -> Credentials {
@@ -87,7 +113,9 @@ impl Fixture {
             repair_after: options.repair_after,
             balance: Default::default(),
             write_off_after: edkv_cluster::Settings::usual_write_off_after(),
+            volume_rollbacks: Default::default(),
             replica_max_age: edkv_cluster::Settings::usual_replica_max_age(),
+            step_aside: Default::default(),
             durable_keys: Default::default(),
             feed_keys: Default::default(),
             notify_keyspace_events: Default::default(),

@@ -2,7 +2,8 @@
 //!
 //! Every [`Node`] of a [`Cluster`] is a real `edkv serve` process, which knows nothing of the lab. Faults are injected
 //! from outside: by signals, through the node's files, through a preloaded library, and through a [`Relay`] that
-//! listens at the node's peer address and simulates the [`Network`] between zones.
+//! listens at the node's peer address and simulates the [`Network`] between zones. A [`Wire`] can take the relay's
+//! place, and delay and drop real packets.
 //!
 //! ```no_run
 //! use edkv_lab::{Cluster, Options};
@@ -27,20 +28,26 @@ mod admin;
 mod cluster;
 mod connection;
 mod fixture;
+mod impairment;
 mod network;
 mod node;
 mod options;
 mod reaper;
+mod regions;
 mod relay;
 mod secrets;
 mod wait;
+mod wire;
 
 pub use addresses::Addresses;
 pub use cluster::Cluster;
 pub use connection::Connection;
+pub use impairment::Impairment;
 pub use network::{Congestion, LinkLimit, Network};
 pub use node::{Build, DiskFile, Flushes, Metrics, Node, Slowness, State, Usage};
 pub use options::{Options, PRETEND_VARIABLE, Previous, Rtt, Threads};
+pub use regions::Wan;
 pub use relay::{Relay, Route, serve_relay};
 pub use secrets::{Authority, Issued, Secrets};
 pub use wait::{PATIENCE, wait_for, wait_until};
+pub use wire::{NoWire, Wire, WireFlags, hold_namespace};

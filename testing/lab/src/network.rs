@@ -1,12 +1,17 @@
-//! The network that a [`Relay`](crate::Relay) simulates: delays, partitions and bandwidth limits.
+//! The network that a [`Relay`](crate::Relay) or a [`Wire`](crate::Wire) simulates: delays, partitions and bandwidth limits.
 //!
 //! A *host* is anything that dials or listens: a node, or the clients of one zone. A *place* is the name of a host or
 //! of a whole zone.
 
 use std::collections::HashMap;
+use std::mem::discriminant;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::Impairment;
+
+pub(crate) const MILLION: u32 = 1_000_000;
 
 /// Hosts in zones, the delays between the zones, and the current faults.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,6 +25,10 @@ pub struct Network {
     limits: Vec<(String, String, LinkLimit)>,
     /// How often the open connections have been [stalled](Self::stall_open_connections).
     pub(crate) stalls: u64,
+    /// Each place has at most one of each kind.
+    impairments: Vec<(String, Impairment)>,
+    /// How often a relay has changed this network.
+    pub(crate) changes: u64,
 }
 
 /// The limits on one direction of a degraded link.
@@ -47,6 +56,7 @@ pub(crate) struct Conditions {
     pub(crate) delay: Duration,
     pub(crate) bytes_per_second: Option<u64>,
     pub(crate) largest_write: Option<usize>,
+    pub(crate) lost_in_a_million: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,19 +110,33 @@ impl Network {
         self.limits.push((from.to_owned(), to.to_owned(), limit));
     }
 
-    /// Ends every partition, and removes every [limit](Self::limit).
+    /// Impairs the links between `place` and everything outside it. This replaces its last impairment of the same kind.
+    pub fn impair(&mut self, place: &str, impairment: Impairment) {
+        self.impairments.retain(|(other, old)| other != place || discriminant(old) != discriminant(&impairment));
+        self.impairments.push((place.to_owned(), impairment));
+    }
+
+    /// Ends the [impairments](Self::impair) of `place`.
+    pub fn mend(&mut self, place: &str) {
+        self.impairments.retain(|(other, _)| other != place);
+    }
+
+    /// Ends every partition, and removes every [limit](Self::limit) and impairment.
     pub fn heal(&mut self) {
+        self.impairments.clear();
         self.limits.clear();
         self.partitions.clear();
     }
 
-    /// A description of each current partition.
+    /// A description of each current partition and impairment.
     pub fn partitions(&self) -> Vec<String> {
         let describe = |partition: &Partition| match partition {
             Partition::OneWay { from, to } => format!("{to} cannot hear {from}"),
             Partition::Around(places) => format!("{} is cut off", places.join("+")),
         };
-        self.partitions.iter().map(describe).collect()
+        let impaired =
+            self.impairments.iter().map(|(place, impairment)| format!("the links of {place} have {impairment}"));
+        self.partitions.iter().map(describe).chain(impaired).collect()
     }
 
     /// Replaces the congestion at `host`. The default is none.
@@ -125,12 +149,23 @@ impl Network {
         let limits = self.limits.iter().filter(|(start, end, _)| self.is_in(from, start) && self.is_in(to, end));
         let limits = limits.map(|(_, _, limit)| limit);
         let rates = ends.iter().map(|end| end.bytes_per_second).chain(limits.clone().map(|it| it.bytes_per_second));
-        Conditions {
+        let mut conditions = Conditions {
             is_partitioned: self.partitions.iter().any(|partition| self.is_across(partition, from, to)),
             delay: self.round_trip(from, to) / 2 + ends.iter().map(|end| end.extra_delay).sum::<Duration>(),
             bytes_per_second: rates.flatten().min(),
             largest_write: limits.filter_map(|limit| limit.largest_write).min(),
+            lost_in_a_million: 0,
+        };
+        for (_, impairment) in self.impairments.iter().filter(|it| self.is_in(from, &it.0) != self.is_in(to, &it.0)) {
+            match *impairment {
+                Impairment::Loss(share) => conditions.lost_in_a_million += share,
+                Impairment::Delay(extra) => conditions.delay += extra / 2,
+                Impairment::Narrow(rate) => {
+                    conditions.bytes_per_second = Some(conditions.bytes_per_second.map_or(rate, |it| it.min(rate)));
+                }
+            }
         }
+        conditions
     }
 
     fn is_across(&self, partition: &Partition, sender: &str, receiver: &str) -> bool {
@@ -165,6 +200,22 @@ mod tests {
         let pairs = hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to)));
         let cut = pairs.filter(|(from, to)| network.conditions(from, to).is_partitioned);
         cut.map(|(from, to)| format!("{from}>{to}")).collect::<Vec<_>>().join(" ")
+    }
+
+    #[test]
+    fn an_impairment_is_on_the_links_that_leave_its_place() {
+        let mut network = Network::default();
+        ["a0", "a1", "b0", "c0"].iter().for_each(|host| network.add_host(host, &host[..1]));
+        [Impairment::Loss(1), Impairment::Narrow(9), Impairment::Loss(5)]
+            .into_iter()
+            .for_each(|it| network.impair("a", it));
+        let seen =
+            |(from, to)| Some(network.conditions(from, to)).map(|it| (it.lost_in_a_million, it.bytes_per_second));
+        let (impaired, sound) = (Some((5, Some(9))), Some((0, None)));
+        assert_eq!(
+            [("a0", "b0"), ("c0", "a1"), ("a0", "a1"), ("b0", "c0")].map(seen),
+            [impaired, impaired, sound, sound]
+        );
     }
 
     #[test]

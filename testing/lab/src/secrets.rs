@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use edkv_secure::{Authorities, Connector, Credentials, Password, peer_name};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd};
 
-/// A certificate authority, and the directory for its files. The authority's own key is never written to disk.
+/// A certificate authority, and the directory for its files. A root's own key is never written to disk.
 pub struct Authority {
     dir: PathBuf,
     issuer: CertifiedIssuer<'static, KeyPair>,
@@ -27,13 +27,12 @@ pub struct Issued {
 impl Authority {
     /// Creates a new authority in `dir`.
     pub fn create(dir: &Path) -> Result<Self> {
+        Self::save(dir, CertifiedIssuer::self_signed(authority_params("edkv lab"), KeyPair::generate()?)?)
+    }
+
+    fn save(dir: &Path, issuer: CertifiedIssuer<'static, KeyPair>) -> Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        let mut params = CertificateParams::default();
-        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign, rcgen::KeyUsagePurpose::CrlSign];
-        params.distinguished_name.push(DnType::CommonName, "edkv lab");
-        let authority =
-            Self { dir: dir.to_owned(), issuer: CertifiedIssuer::self_signed(params, KeyPair::generate()?)? };
+        let authority = Self { dir: dir.to_owned(), issuer };
         fs::write(authority.certificate(), authority.issuer.pem())?;
         Ok(authority)
     }
@@ -62,6 +61,36 @@ impl Authority {
 
     /// A PEM list that revokes the certificates that are now in these files.
     pub fn revocation_list(&self, revoked: &[&Issued]) -> Result<String> {
+        self.list_for(None, revoked)
+    }
+
+    /// Like [`Self::revocation_list`], for one part of the authority's list: a distribution point, and maybe a kind of
+    /// certificate.
+    pub fn partial_list(&self, point: &str, is_of_authorities: bool, revoked: &[&Issued]) -> Result<String> {
+        let distribution_point = rcgen::CrlDistributionPoint { uris: vec![point.to_owned()] };
+        let scope = is_of_authorities.then_some(rcgen::CrlScope::CaCertsOnly);
+        self.list_for(Some(rcgen::CrlIssuingDistributionPoint { distribution_point, scope }), revoked)
+    }
+
+    /// Like [`Self::issue`], for a certificate that says at which distribution `point` it would be revoked.
+    pub fn issue_for_point(&self, name: &str, point: &str) -> Result<Issued> {
+        let mut params = CertificateParams::new([name.to_owned()])?;
+        params.crl_distribution_points = vec![rcgen::CrlDistributionPoint { uris: vec![point.to_owned()] }];
+        self.sign(name, params)
+    }
+
+    /// Creates an intermediate authority in `dir`. Also returns its files, by which a list can revoke it.
+    pub fn delegate(&self, dir: &Path) -> Result<(Self, Issued)> {
+        let (mut params, key) = (authority_params("edkv lab intermediate"), KeyPair::generate()?);
+        params.serial_number = Some(serial_number(&key));
+        let pem = key.serialize_pem();
+        let delegate = Self::save(dir, CertifiedIssuer::signed_by(params, key, &self.issuer)?)?;
+        let files = delegate.files("ca");
+        fs::write(&files.key, pem)?;
+        Ok((delegate, files))
+    }
+
+    fn list_for(&self, part: Option<rcgen::CrlIssuingDistributionPoint>, revoked: &[&Issued]) -> Result<String> {
         let entry = |issued: &&Issued| {
             Ok(rcgen::RevokedCertParams {
                 serial_number: serial_number(&KeyPair::from_pem(&fs::read_to_string(&issued.key)?)?),
@@ -74,7 +103,7 @@ impl Authority {
             this_update: date_time_ymd(2020, 1, 1),
             next_update: date_time_ymd(2100, 1, 1),
             crl_number: (revoked.len() as u64).into(),
-            issuing_distribution_point: None,
+            issuing_distribution_point: part,
             revoked_certs: revoked.iter().map(entry).collect::<Result<_>>()?,
             key_identifier_method: rcgen::KeyIdMethod::Sha256,
         };
@@ -101,6 +130,14 @@ impl Authority {
     pub fn files(&self, stem: &str) -> Issued {
         Issued { certificate: self.dir.join(format!("{stem}.pem")), key: self.dir.join(format!("{stem}.key")) }
     }
+}
+
+fn authority_params(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign, rcgen::KeyUsagePurpose::CrlSign];
+    params.distinguished_name.push(DnType::CommonName, name);
+    params
 }
 
 /// Each certificate has a key of its own, so the key's file tells which number to revoke.

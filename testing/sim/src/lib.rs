@@ -78,16 +78,28 @@ pub enum Target {
     Rivals,
     /// Like `cluster`, with clients whose writes depend on each other across shards, and one backup after another.
     Backups,
+    /// Like `backups`, with the real loop of `edkv backup`, replies that are lost, and shards that split.
+    BackupCommand,
+    /// Like `backup-command`, with the archive's keepers, moments and pruning, and a slow bucket.
+    Archive,
     /// `cluster` and its variants, with shards that split, checkpoints, and faults that are aimed at the splits.
     Splits,
     /// Short runs of `cluster`, in each of which one split meets one narrow situation.
     SplitTrials,
     /// `cluster`, with billing that syncs through real sessions, and has not heard that its shard has been split.
     SplitSyncs,
+    /// `cluster`, with an operator who makes it a standby and promotes it, while clients and imports write.
+    Standbys,
+    /// Two clusters, which copy each other in turn over a faulty link, with forced promotions and failbacks.
+    Regions,
     /// Like `cluster`, with real sessions, and clients that behave as stock Redis libraries do.
     Libraries,
+    /// Like `libraries`, with clients that name their libraries, leads that keep moving, and faults on the forwarding lines.
+    Forwarding,
     /// Like `libraries`, with clients that share a few counters, which the operator makes durable keys.
     DurableKeys,
+    /// `cluster`, with real sessions, and clients that give each write an id and send it until it is answered.
+    Repeats,
     /// The same with a durable user, while the operator revokes another.
     Users,
     /// Like `libraries`, with clients that read on every node's `replica` address.
@@ -104,6 +116,8 @@ pub enum Target {
     Ambush,
     /// `raft`, `swaps` and `node` in turn, with voters that are written off after one lease.
     WriteOffs,
+    /// `raft`, `swaps`, `returns` and `node`, with reboots that are planned, or with disks that are trusted for good or for a while.
+    Reboots,
     /// Only trials on `node`: stops and handovers with a long tail, disks that all hang, and short absences.
     Trials,
     /// `raft`, or `node` on every fourth seed, with many late threads, and leaders that are cut off and soon replaced.
@@ -118,6 +132,8 @@ pub enum Target {
     ClockJumps,
     /// `node`, `long-faults`, `held-locks` and `clock-steps` in turn, with so few writes that faults find the shards asleep.
     Sleep,
+    /// Nodes that are sick in spells, and step aside. Faults that are brief, or that all nodes share, must move nothing.
+    SickNodes,
 }
 
 /// The result of one seed.
@@ -133,6 +149,21 @@ pub struct Report {
     pub stats: Stats,
 }
 
+fn run_reboots(seed: u64, trace: bool) -> (Vec<Violation>, Stats) {
+    let adapt = |it: Scenario| match seed % 5 {
+        0 => it.with_planned_reboots(seed),
+        1 => it.with_trusted_disks(),
+        2 => it.with_ended_trust(),
+        3 => it.with_returns().with_trusted_disks(),
+        _ => it.with_swaps().with_trusted_disks(),
+    };
+    if seed % 15 < 3 {
+        World::<Node>::new(seed, trace, adapt).run()
+    } else {
+        World::<Bare>::new(seed, trace, adapt).run()
+    }
+}
+
 /// Runs one seed. With `trace`, prints everything that happens.
 pub fn run(target: Target, seed: u64, trace: bool) -> Report {
     let (violations, stats) = match target {
@@ -142,9 +173,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::Swaps => World::<Bare>::new(seed, trace, Scenario::with_swaps).run(),
         Target::Node => World::<Node>::new(seed, trace, identity).run(),
         Target::Recovery => World::<Node>::new(seed, trace, Scenario::for_recovery).run_recovery(),
-        Target::SortedSets if seed.is_multiple_of(2) => {
-            World::<Node>::new(seed, trace, Scenario::with_sorted_sets).run()
-        }
+        Target::SortedSets if seed & 1 == 0 => World::<Node>::new(seed, trace, Scenario::with_sorted_sets).run(),
         Target::SortedSets => World::<Node>::new(seed, trace, |it| it.for_recovery().with_sorted_sets()).run_recovery(),
         Target::FieldExpiry => World::<Node>::new(seed, trace, |it| it.with_field_expiry(seed)).run(),
         Target::Feed if seed % 4 == 3 => {
@@ -158,6 +187,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
             5 | 6 => World::<Bare>::new(seed, trace, |it| it.with_write_offs(seed).with_swaps()).run(),
             _ => World::<Node>::new(seed, trace, |it| it.with_write_offs(seed)).run(),
         },
+        Target::Reboots => run_reboots(seed, trace),
         Target::Trials => World::<Node>::new(seed, trace, |_| Scenario::for_aimed_trial(seed)).run(),
         Target::LateThreads if seed % 4 == 3 => World::<Node>::new(seed, trace, Scenario::with_late_threads).run(),
         Target::LateThreads => World::<Bare>::new(seed, trace, Scenario::with_late_threads).run(),
@@ -166,27 +196,26 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::ClockSteps => World::<Node>::new(seed, trace, Scenario::with_clock_steps).run(),
         Target::ForgottenSteps => World::<Node>::new(seed, trace, Scenario::with_forgotten_steps).run(),
         Target::ClockJumps => World::<Node>::new(seed, trace, |it| it.with_clock_jumps(seed)).run(),
-        Target::Sleep => {
-            let adapt = |it: Scenario| match seed % 8 {
-                0..5 => it,
-                5 => it.with_long_faults(seed / 8, true),
-                6 => it.with_held_locks(),
-                _ => it.with_clock_steps(),
-            };
-            World::<Node>::new(seed, trace, |it| adapt(it).with_sleep()).run_and_then(World::try_leases)
-        }
+        Target::Sleep => run_sleep(seed, trace),
         Target::Memory => World::<Node>::new(seed, trace, |it| it.with_little_memory(seed)).run(),
         Target::Cluster => cluster::run(seed, trace),
+        Target::SickNodes => overload::run_sickness(seed, trace),
         Target::Rewind => cluster::run_rewinds(seed, trace),
         Target::Splits => cluster::run_splits(seed, trace),
         Target::SplitSyncs => cluster::run_split_syncs(seed, trace),
+        Target::Standbys => cluster::run_standbys(seed, trace),
+        Target::Regions => cluster::regions::run(seed, trace),
         Target::SplitTrials => cluster::run_split_trials(seed, trace),
         Target::Backups => cluster::run_backups(seed, trace),
+        Target::Archive => cluster::run_archive(seed, trace),
+        Target::BackupCommand => cluster::run_backup_command(seed, trace),
         Target::ReplicaReads => cluster::run_replica_reads(seed, trace),
+        Target::Repeats => cluster::run_repeats(seed, trace),
         Target::DurableKeys => cluster::run_durable_keys(seed, trace),
         Target::Push => cluster::run_push(seed, trace),
         Target::Users => cluster::run_users(seed, trace),
         Target::Libraries => cluster::run_libraries(seed, trace),
+        Target::Forwarding => cluster::run_forwarding(seed, trace),
         Target::Rivals => cluster::run_rivals(seed, trace),
         Target::Relapse => cluster::run_relapses(seed, trace),
         Target::Rollback => cluster::run_rollbacks(seed, trace),
@@ -201,6 +230,16 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         },
     };
     Report { target, seed, violations, stats }
+}
+
+fn run_sleep(seed: u64, trace: bool) -> (Vec<Violation>, Stats) {
+    let adapt = |it: Scenario| match seed % 8 {
+        0..5 => it,
+        5 => it.with_long_faults(seed / 8, true),
+        6 => it.with_held_locks(),
+        _ => it.with_clock_steps(),
+    };
+    World::<Node>::new(seed, trace, |it| adapt(it).with_sleep()).run_and_then(World::try_leases)
 }
 
 impl std::fmt::Display for Report {

@@ -1,14 +1,12 @@
 //! The simulator runs that CI makes. Long runs and the mutants have their own commands: see
 //! `docs/internals/simulator.md`.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::path::Path;
-use std::process::Command;
-use std::{fs, thread};
+use std::thread;
 
 use edkv_sim::{Count, Stats, Target, Until, run, sweep};
 
-const TARGETS: [(Target, u64); 13] = [
+/// Each target runs this many fixed seeds, and as many again that are drawn from the sources.
+const TARGETS: &[(Target, u64)] = &[
     (Target::Raft, 5_000),
     (Target::Returns, 1_000),
     (Target::Swaps, 1_000),
@@ -20,21 +18,25 @@ const TARGETS: [(Target, u64); 13] = [
     (Target::Rewind, 100),
     (Target::Ambush, 1_000),
     (Target::WriteOffs, 1_000),
+    (Target::Reboots, 500),
     (Target::ClockSteps, 300),
     (Target::Sleep, 400),
-];
-/// These have not been swept for long enough to get seeds that are drawn from the commit.
-const NEW_TARGETS: [(Target, u64); 20] = [
     (Target::FeedKeys, 500),
     (Target::FieldExpiry, 1_000),
     (Target::Relapse, 100),
     (Target::Rivals, 100),
     (Target::Backups, 100),
+    (Target::BackupCommand, 48),
+    (Target::Archive, 40),
     (Target::Splits, 48),
     (Target::SplitTrials, 70),
     (Target::SplitSyncs, 48),
+    (Target::Standbys, 48),
+    (Target::Regions, 40),
     (Target::Libraries, 100),
+    (Target::Forwarding, 100),
     (Target::DurableKeys, 100),
+    (Target::Repeats, 60),
     (Target::ReplicaReads, 100),
     (Target::Push, 50),
     (Target::Users, 50),
@@ -46,7 +48,6 @@ const NEW_TARGETS: [(Target, u64); 20] = [
     (Target::BadDisks, 200),
     (Target::ClockJumps, 400),
 ];
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn pass(target: Target, first: u64, seeds: u64) -> Stats {
     let sweep = sweep(target, first..first + seeds, None, Until::Failure);
@@ -56,20 +57,23 @@ fn pass(target: Target, first: u64, seeds: u64) -> Stats {
     sweep.stats
 }
 
-fn must_reach(target: Target, count: Count) -> bool {
+fn is_of_cluster(count: Count) -> bool {
     use Count::*;
-    let is_of_cluster =
-        matches!(count, AdminOps | Removals | FaultsAmidMoves | Inits | Joins | SettingsChanged | Unmounts)
-            || matches!(
-                count,
-                OtherClusterDisks | OtherClusterCalls | KilledCommands | PendingRecoveries | Refoundings | Adoptions
-            );
-    let is_of_cluster = is_of_cluster || matches!(count, Repairs | RepairTrials | RestraintTrials | Accusations);
-    let is_of_recovery = matches!(count, Backups | Restores | Recoveries | Supersessions);
-    let is_of_node = matches!(
+    matches!(count, AdminOps | Removals | FaultsAmidMoves | Inits | Joins | SettingsChanged | Unmounts)
+        || matches!(
+            count,
+            OtherClusterDisks | OtherClusterCalls | KilledCommands | PendingRecoveries | Refoundings | Adoptions
+        )
+        || matches!(count, Repairs | RepairTrials | RestraintTrials | Accusations)
+}
+
+fn is_of_node(count: Count) -> bool {
+    use Count::*;
+    matches!(
         count,
         FullDisks
             | WritesWithoutRoom
+            | Increments
             | Moves
             | Deletions
             | WallClockJumps
@@ -77,19 +81,38 @@ fn must_reach(target: Target, count: Count) -> bool {
             | CleanStops
             | ThrottledWrites
             | SleepingCalls
-    );
+    )
+}
+
+fn must_reach(target: Target, count: Count) -> bool {
+    use Count::*;
+    let (is_of_cluster, is_of_node) = (is_of_cluster(count), is_of_node(count));
+    let is_of_recovery = matches!(count, Backups | Restores | Recoveries | Supersessions);
+    let is_of_backup_command = matches!(count, WholeBackups | FailoversAmidBackups | SplitsAmidBackups);
     let is_of_feed = matches!(count, FeedChanges | FeedRereads | StaleConsumers);
     match target {
         // That takes ten seconds with no majority, which random faults bring only by luck.
         _ if matches!(count, LossyStops) => target == Target::Trials,
         Target::HeldLocks => matches!(count, KeeperProbes | Elections | Handovers | Changes | Syncs | Gets),
+        Target::Archive => matches!(count, Moments | Prunings | Moves | Crashes | Partitions),
+        _ if matches!(count, Moments | Prunings) => false,
+        Target::BackupCommand => is_of_backup_command || matches!(count, Moves | Crashes | Partitions),
+        _ if is_of_backup_command => false,
         Target::Splits => matches!(count, Splits | FaultsAmidSplits | Moves | OldDisks | Recoveries | Backups),
         Target::SplitSyncs => matches!(count, Splits | Syncs | PutsLost | Moves | Crashes | Partitions),
+        Target::Standbys => matches!(count, Promotions | StandbysMade | ImportedPuts | Splits | Moves | Recoveries),
+        _ if matches!(count, RemoteConfirmations | FencedBills | Switchovers) => target == Target::Regions,
+        Target::Regions => matches!(count, Promotions | StandbysMade | RelayedSteps | StagedBesideKeys | Recoveries),
+        _ if matches!(count, Promotions | StandbysMade | ImportedPuts | RelayedSteps | StagedBesideKeys) => false,
         Target::SplitTrials => matches!(count, Splits | Moves | Recoveries | Refoundings),
         _ if matches!(count, Splits | FaultsAmidSplits) => false,
+        Target::Forwarding => matches!(count, ForwardedWrites | UnansweredWrites | Moves | Crashes | Partitions),
+        _ if matches!(count, ForwardedWrites | UnansweredWrites) => false,
         Target::Rivals => matches!(count, RecoveredMoves | Recoveries | KilledCommands | Syncs),
         Target::ReplicaReads => matches!(count, ReplicaReads | Moves | Crashes | Partitions),
         _ if count == ReplicaReads => false,
+        Target::Repeats => matches!(count, Repeats | PutsLost | Moves | Crashes | Partitions),
+        _ if count == Repeats => false,
         Target::DurableKeys | Target::Users => matches!(count, DurableValues | Moves | Crashes | Partitions),
         Target::Push => matches!(count, Pushes | ToldKeys | CheckedCaches | Moves | Crashes | Partitions),
         _ if matches!(count, Pushes | ToldKeys | CheckedCaches) => false,
@@ -115,7 +138,9 @@ fn must_reach(target: Target, count: Count) -> bool {
         Target::Ambush => matches!(count, Moves | Deletions | Syncs | OldDisks | Disasters),
         Target::Rollback => matches!(count, Accusations | Syncs | Recoveries),
         Target::WriteOffs => matches!(count, Admissions | Syncs | OldDisks | PowerCuts | Moves),
+        Target::Reboots => matches!(count, Admissions | Syncs | OldDisks | EmptyDisks | PowerCuts | Returns),
         Target::Sleep => matches!(count, SleepingCalls | WallClockJumps | Elections | Moves | Syncs | Crashes),
+        Target::SickNodes => count == Handovers,
         Target::Trials => matches!(count, PlannedTrials | Handovers | CleanStops | SlowDisks | NarrowLinks),
         Target::LateThreads => matches!(count, StaleTimes | Partitions | Elections | Gets),
         Target::BadDisks => matches!(count, WritesWithoutRoom | PowerCuts | DamagedDisks | Syncs),
@@ -136,6 +161,37 @@ fn leaders_whose_locks_are_held_keep_every_rule() {
     assert!(Count::ALL.iter().all(|&(count, _)| stats.get(count) > 0 || !must_reach(Target::HeldLocks, count)));
 }
 
+/// Only fixed seeds, since a rare one misses a bound by a little: see the known issues.
+#[test]
+#[ignore = "cargo xtask slow"]
+fn sick_nodes_step_aside_and_no_others_do() {
+    assert!(pass(Target::SickNodes, 0, 80).get(Count::Handovers) > 0);
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn two_nodes_that_step_aside_together_do_not_fill_their_narrow_links_with_checks() {
+    pass(Target::SickNodes, 389, 1);
+}
+
+/// Shard 4 is split from shard 0, is forgotten with the meta group, and is then split from shard 1 in the same history.
+#[test]
+#[should_panic(expected = "known issue: two shards have had one number in one history")]
+fn a_split_after_a_refounding_takes_no_forgotten_shards_number() {
+    let report = run(Target::Splits, 237_818_964_410_371, false);
+    let has_two_logs = report.violations.iter().any(|it| it.rule == edkv_sim::Rule::Durable);
+    assert!(!has_two_logs, "known issue: two shards have had one number in one history");
+}
+
+/// Every link blocks large messages. Shard 1's small entries wait behind a large one of shard 2, so its check is too small.
+#[test]
+#[should_panic(expected = "known issue: a leader resigned for a fault that every link has")]
+fn small_puts_survive_behind_another_shards_large_write_that_no_link_passes() {
+    let report = run(Target::Memory, 237_818_964_410_493, false);
+    let has_lost_puts = report.violations.iter().any(|it| it.rule == edkv_sim::Rule::NeedlessElection);
+    assert!(!has_lost_puts, "known issue: a leader resigned for a fault that every link has");
+}
+
 /// The failures of sweeps at `6c43f4c1` and soon after. A change to the code may shift what a seed does, so each bug has a script too.
 #[test]
 fn seeds_that_once_failed_pass() {
@@ -145,11 +201,14 @@ fn seeds_that_once_failed_pass() {
     pass(Target::LongFaults, 7_300_009_851, 1);
     pass(Target::Splits, 77_200_063, 1);
     pass(Target::FieldExpiry, 4_410_000_382, 1);
+    pass(Target::Memory, 26_900_010_009, 1);
     pass(Target::Node, 5_291, 1);
     pass(Target::Node, 5_582, 1);
     pass(Target::Node, 8_000_000_141, 1);
     pass(Target::Recovery, 3_021, 1);
     pass(Target::Recovery, 12_231, 1);
+    pass(Target::Recovery, 7_700_032, 1);
+    pass(Target::ClockJumps, 3_076, 1);
     pass(Target::Feed, 1_700_000_397, 1);
     for seed in [1_500_018_259, 1_700_001_059, 1_700_004_003] {
         pass(Target::LongFaults, seed, 1);
@@ -159,7 +218,7 @@ fn seeds_that_once_failed_pass() {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
-    for (target, seeds) in TARGETS.into_iter().chain(NEW_TARGETS) {
+    for &(target, seeds) in TARGETS {
         let mut missing = Vec::from_iter(Count::ALL.iter().filter(|(count, _)| must_reach(target, *count)));
         // Only a few seeds of a thousand reach the rarest events, and a change to the code shifts which seeds do.
         for batch in 0..3 {
@@ -173,25 +232,22 @@ fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
     }
 }
 
-/// Every commit runs different seeds, and one commit always runs the same seeds. Without git, the seeds come from the
-/// lock file.
+/// Each change to the simulated code runs other seeds, and one tree always runs the same. A seed that fails here is a bug
+/// to trace and pin: never edit a file in order to draw others.
 #[test]
 #[ignore = "cargo xtask slow"]
-fn seeds_drawn_from_the_commit_pass() {
-    let git = Command::new("git").args(["-C", ROOT, "rev-parse", "HEAD"]).output();
-    let commit = git.ok().filter(|git| git.status.success()).map(|git| git.stdout);
-    let mut hasher = DefaultHasher::new();
-    commit.unwrap_or_else(|| fs::read(Path::new(ROOT).join("Cargo.lock")).unwrap()).hash(&mut hasher);
-    for (target, seeds) in TARGETS {
-        pass(target, hasher.finish() >> 16, seeds);
-    }
+fn seeds_drawn_from_the_sources_pass() {
+    let first = edkv_seeds::seed!();
+    let failure = |&(target, seeds)| sweep(target, first..first + seeds, None, Until::Failure).failure;
+    let failures: Vec<_> = TARGETS.iter().filter_map(failure).map(|failure| failure.to_string()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_seed_always_does_the_same() {
     thread::scope(|scope| {
-        for (target, _) in TARGETS.into_iter().chain(NEW_TARGETS) {
+        for &(target, _) in TARGETS {
             scope.spawn(move || {
                 for seed in 0..50 {
                     assert_eq!(run(target, seed, false), run(target, seed, false));
@@ -206,6 +262,11 @@ fn a_process_that_starts_with_its_clock_ahead_confirms_no_step() {
     pass(Target::Sleep, 479, 1);
     pass(Target::Sleep, 527, 1);
     pass(Target::ForgottenSteps, 1068, 1);
+}
+
+#[test]
+fn a_deadline_that_is_postponed_aborts_no_transaction() {
+    pass(Target::ClockJumps, 2142, 1);
 }
 
 #[test]
@@ -293,4 +354,19 @@ fn a_sick_successor_is_on_trial_after_a_late_election() {
 #[test]
 fn an_old_copy_of_a_lone_replica_does_not_lead_after_a_refounding() {
     pass(Target::Cluster, 9_401_100_002, 1);
+}
+
+#[test]
+fn shards_that_wait_for_the_memory_which_a_slow_disk_holds_resign_together() {
+    pass(Target::Memory, 9_000_472, 1);
+}
+
+#[test]
+fn floods_of_large_values_leave_memory_for_a_third_shards() {
+    pass(Target::Memory, 35_269_502_304_422, 1);
+}
+
+#[test]
+fn a_shard_of_which_only_one_half_is_left_is_recovered_once_the_operator_chooses() {
+    pass(Target::Splits, 9_000_120, 1);
 }

@@ -17,6 +17,7 @@ from ._reads import AsyncReads
 from ._replicas import AsyncReplicas
 from ._scope import AsyncScope
 from ._types import Answer, Loss, Nearby, Operation, Position, Receipt
+from ._zones import Zones
 
 __all__ = [
     "Answer",
@@ -53,4 +54,5 @@ __all__ = [
     "Unavailable",
     "Unknown",
     "Unreachable",
+    "Zones",
 ]

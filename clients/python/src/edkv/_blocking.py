@@ -176,6 +176,7 @@ class Client(BlockingWrites):
     sync = blocking(AsyncClient.sync)
     survived = blocking(AsyncClient.survived)
     feed_end = blocking(AsyncClient.feed_end)
+    zones = blocking(AsyncClient.zones)
 
     def scope(self) -> Scope:
         """Returns a new scope, for one unit of work."""

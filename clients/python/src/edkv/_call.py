@@ -11,6 +11,7 @@ from ._errors import Error, Lost, Rejected, Unavailable, Unknown
 from ._pool import NotApplied, Unanswered
 from ._runtime import Args
 from ._types import Answer, Data, Loss, Receipt, encode
+from ._write_id import NEVER_APPLIED, WriteId
 
 T = TypeVar("T")
 
@@ -19,6 +20,8 @@ Argument = Data | int | float
 MAX_REQUEST_BYTES = 8 << 20
 FRAMING_BYTES = 16
 """The most bytes that RESP framing adds to an argument."""
+ID_BYTES = 256
+"""The most that an id adds to a request, besides a second copy of its key."""
 ERROR_WITH_RECEIPT = re.compile(r"(.*); receipt ([0-9a-f]+(?:-[0-9]+){3})")
 AFTER_WRITES = "; the script's earlier writes stay"
 NOT_SENT = NotApplied("no leader could be reached in time")
@@ -59,6 +62,16 @@ class Call(Generic[T]):
         """The receipt of the answer, or of an error that may tell of the data, such as `WRONGTYPE`."""
         self.unreached: str | None = None
         """The node that the last attempt went to, if that attempt got no reply."""
+        self._id: WriteId | None = None
+        self.is_asking = False
+        """Whether the write has gone unanswered, so that `requests` only ask what has become of it."""
+
+    def identify(self, longest_call: float, since: Receipt | None) -> None:
+        """Gives a durable write that is about to be sent a new id."""
+        fits = self.size + len(self.key) + ID_BYTES <= MAX_REQUEST_BYTES
+        if self.writes and self.waits and fits and not self.is_asking:
+            self._id = WriteId(longest_call, since)
+            self.requests = [self._id.first(self.key, self.words)]
 
     def deciding_reply(self, replies: Sequence[Any]) -> Any:
         """Picks, from the replies to `requests`, the one that tells the command's outcome."""
@@ -76,6 +89,30 @@ class Call(Generic[T]):
         return executed
 
     def conclude(self, reply: Any) -> None:
+        doubt = self.outcome
+        self._take_reply(reply)
+        if self._id and self.is_asking and isinstance(self.outcome, Exception):
+            self.outcome = self._verdict(self._id, self.outcome) or doubt
+        elif self._id and isinstance(self.outcome, Unanswered):
+            self.is_asking, self.requests = True, [self._id.question(self.key, self.words)]
+
+    def _verdict(self, write_id: WriteId, error: Exception) -> Exception | None:
+        """What the `error` of a question says about the write. Only an error with a receipt is one that the shard has
+        logged, and so is final.
+        """
+        if not self.receipt:
+            self._id = None if isinstance(error, Rejected) else write_id
+            return None
+        if not str(error).startswith("LOST ") and NEVER_APPLIED not in str(error):
+            return error
+        self.receipt = None
+        if not write_id.is_kept():
+            return None
+        if NEVER_APPLIED in str(error):
+            return Unavailable(f"shard {self.shard} was unavailable, and nothing was changed: {error}")
+        return _lost(error)
+
+    def _take_reply(self, reply: Any) -> None:
         try:
             match reply:
                 case [redis.ResponseError() as error, receipt] if len(self.requests) > 1:
@@ -92,18 +129,20 @@ class Call(Generic[T]):
 
     def is_pending(self) -> bool:
         """Whether the call must be sent again. This is the only place that decides."""
+        if self.is_asking:
+            return isinstance(self.outcome, Unanswered) and self._id is not None and self._id.is_kept()
         return isinstance(self.outcome, NotApplied) or (isinstance(self.outcome, Unanswered) and not self.writes)
 
     def may_have_written(self) -> bool:
         was_turned_away = isinstance(self.outcome, Rejected) and not self.receipt
-        return self.writes and not self.is_pending() and not was_turned_away
+        return self.is_asking or (self.writes and not self.is_pending() and not was_turned_away)
 
     def result(self) -> T:
         if isinstance(self.outcome, Error):
             raise self.outcome
         if not isinstance(self.outcome, Exception):
             return self.outcome
-        if self.is_pending():
+        if self.is_pending() and not self.is_asking:
             raise Unavailable(f"shard {self.shard} is unavailable, and nothing was changed: {self.outcome}")
         raise Unknown(f"a write to shard {self.shard} may or may not have been applied: {self.outcome}")
 
@@ -150,12 +189,16 @@ def _classify(error: Exception) -> Exception:
         case "TIMEOUT" | "UNKNOWN":
             return Unanswered(f"the node said {error}")
         case "LOST":
-            _, epoch, last_index, resume, *_ = str(error).split(" ")
-            return Lost([Loss(int(epoch), int(last_index), Receipt.parse(resume))])
+            return _lost(error)
         case "NOPERM":
             return Rejected(f"NOPERM {error}")
         case _:
             return _own_error(error)
+
+
+def _lost(error: Exception) -> Lost:
+    _, epoch, last_index, resume, *_ = str(error).split(" ")
+    return Lost([Loss(int(epoch), int(last_index), Receipt.parse(resume))])
 
 
 def _own_error(error: redis.ResponseError) -> Error:

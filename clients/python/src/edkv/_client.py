@@ -7,14 +7,14 @@ from typing import Any, Self, TypeVar
 
 from ._asyncio import Asyncio
 from ._call import Argument, Call
-from ._changes import FEED_COUNT, Batch, Cursor, FeedPosition, parse_changes, parse_cursor, with_each
+from ._changes import FEED_COUNT, Batch, Cursor, FeedPosition, parse_changes, with_each
 from ._cluster import Cluster
 from ._commands import WriteCommands, key_position, unchanged
 from ._election import Election
 from ._errors import Lost, Rejected, Unavailable, Unknown
 from ._feed import AsyncFeed, Prefixes
 from ._map import Map
-from ._owners import look_for, on_every_shard
+from ._owners import all_owners, durable_ends, look_for
 from ._pipeline import Pipelines
 from ._pool import Pool
 from ._reads import AsyncReads
@@ -24,6 +24,7 @@ from ._runtime import Runtime
 from ._scope import AsyncScope
 from ._secrets import clean_password, trusting_only
 from ._types import Answer, Data, Receipt, encode
+from ._zones import Zones
 
 T = TypeVar("T")
 
@@ -200,16 +201,15 @@ class AsyncClient(WriteCommands, Pipelines):
 
     async def feed_end(self) -> FeedPosition:
         """Returns the position after every change that is durable now. A feed from there begins without snapshots."""
-
-        async def ask(keys: list[bytes]) -> list[Cursor]:
-            await self._router.run(calls := [self._feed_end_call(key) for key in keys])
-            return [call.result() for call in calls]
-
         while True:
-            ends = await on_every_shard(self, ask)
-            # A split just after an answer makes it unclear whose stream that was.
-            if not any(end.stream in owner.former_streams for owner, end in ends):
-                return FeedPosition({owner.shard: end for owner, end in ends})
+            owners = await all_owners(self)
+            ends = await durable_ends(self, [owner.slots for owner in owners])
+            if None not in ends:
+                return FeedPosition({owner.shard: end for owner, end in zip(owners, ends) if end})
+
+    async def zones(self) -> Zones:
+        """Asks a node of each zone which zones lead the slots now. Keep the answer, and ask again about once a second."""
+        return Zones._merge(await self._map.claims())
 
     @property
     def cluster_id(self) -> str | None:
@@ -245,9 +245,6 @@ class AsyncClient(WriteCommands, Pipelines):
 
     def _call_about(self, name: str, receipt: Receipt, decode: Callable[[Any], T]) -> Call[T]:
         return Call([name, self.key_for_shard(receipt.shard), str(receipt), *self._sync_timeout], decode, waits=True)
-
-    def _feed_end_call(self, key: bytes) -> Call[Cursor]:
-        return Call(["ED.FEED", key], parse_cursor)
 
     async def _changes_after(self, cursor: Cursor, prefixes: Sequence[bytes]) -> Batch | None:
         """Returns the next changes after `cursor`, or None if the cursor is at the durable end."""

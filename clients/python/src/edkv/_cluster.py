@@ -15,6 +15,8 @@ from ._types import Receipt
 
 class Cluster:
     def __init__(self, id_: str | None) -> None:
+        self.keeps_ids = False
+        """Whether some node has shown that the cluster's version has ids of writes."""
         try:
             self.id = None if id_ is None else int(id_, 16)
             """None until a node has shown its ids, unless the application gave one."""

@@ -107,7 +107,8 @@ def write(method: Method) -> Method:
 
 
 class WriteCommands(ReadCommands):
-    """A write that gets no answer raises `Unknown`, and is never sent again.
+    """A write that gets no answer is never sent again. It raises `Unknown`, unless it is `durable`: the client then
+    asks the shard what has become of it.
 
     `ttl` is in seconds. A write returns before it is durable, unless `durable` is set. A condition that fails has read
     the key, and the answer's receipt covers that read.

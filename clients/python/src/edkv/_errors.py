@@ -58,6 +58,7 @@ class Lost(Error):
             f"a failover or a recovery erased whatever shard {loss.resume.shard} acknowledged in epoch {loss.epoch} "
             f"after index {loss.last_index}"
             if loss.epoch
-            else f"shard {loss.resume.shard} was restored from a backup, or lost writes in a forgotten epoch"
+            else f"shard {loss.resume.shard} was restored from a backup, or lost writes in a forgotten epoch, "
+            "or one of several shards that the sync covers may have lost writes"
             for loss in self.losses
         )

@@ -348,11 +348,11 @@ class AsyncFeed:
         try:
             if self._is_closed:
                 return
-            key = client._map.slots().key_in(owner.slots)
-            keys, cursor = await take_snapshot(client, key, self._prefixes, self._check_open)
+            taken = await take_snapshot(client, owner.slots, self._prefixes, self._check_open)
             [now] = await owners_in(client, [owner.slots])
-            if (now.shard, now.slots) != (shard, owner.slots):
+            if taken is None or (now.shard, now.slots) != (shard, owner.slots):
                 return await self._end_claim(shard)
+            keys, cursor = taken
             # A later feed of more shards would get older changes of the snapshot's keys from those streams.
             former = (it for it, its in self.position.cursors.items() if its.stream in now.former_streams)
             cursors: dict[int, Cursor | None] = {it: None for it in former if not self._wants(it)}

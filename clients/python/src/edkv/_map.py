@@ -14,6 +14,7 @@ from ._errors import Unavailable
 from ._pool import GiveUp, Pool, Unanswered
 from ._runtime import Args, Runtime
 from ._slots import SlotMap
+from ._zones import Claim
 
 DEPOSED_TIMEOUT_FACTOR = 4
 """If another leader is known, a silent node is abandoned after this many times `suspect_after`. A node that was
@@ -52,6 +53,8 @@ class Map:
         self._addresses: dict[bytes, str] = {}
         self._replica_addresses: dict[tuple[str, str], str] = {}
         """By each node's zone and client address."""
+        self._zones: dict[str, str] = {}
+        """By each node's client address."""
         self._lock = threading.Lock()
         self._next_refresh: dict[int, float] = {}
         self._fully_refreshed_at = time.monotonic()
@@ -83,6 +86,26 @@ class Map:
         await self._runtime.in_parallel(ask, seeds)
         if not self.shards:
             raise Unavailable(f"cannot reach the cluster: {'; '.join(failures)}")
+
+    async def claims(self) -> list[Claim]:
+        """What one node of each zone says of the leaders' zones, or if none of those answers, the seeds."""
+        views: list[dict[int, Shard]] = []
+
+        async def has_others(silence: float) -> bool:
+            return bool(views) and silence > self.time_limit
+
+        async def ask(address: str) -> None:
+            with suppress(Unanswered):
+                views.append(await self._describe(address, None, has_others, math.inf))
+
+        nodes = sorted(self._zones.items(), key=lambda _: random.random())
+        one_of_each = {zone: self._dial(node) for node, zone in nodes}
+        for addresses in list(one_of_each.values()), self._seeds:
+            await self._runtime.in_parallel(ask, addresses)
+            if views:
+                shards = (shard for view in views for shard in view.values())
+                return [(it.epoch, it.slots, zone) for it in shards if (zone := self._zones.get(it.leader or ""))]
+        raise Unavailable("no node has said which zones lead")
 
     def shard_of(self, key: bytes) -> int:
         return self.slots().shard_of(key)
@@ -245,6 +268,7 @@ class Map:
                 raise Unanswered(f"no answer to {question[0]!s} from {address}: {rows}")
         if shards is None:
             self._addresses = {row[0]: row[2].decode() for row in replies[0]}
+            self._zones = {row[2].decode(): row[1].decode() for row in replies[0]}
             self._replica_addresses = {(it[1].decode(), it[2].decode()): it[3].decode() for it in replies[0] if it[3:]}
         known = self._addresses
         return {

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
 
 from ._call import Call
+from ._changes import Cursor, parse_cursor
 from ._errors import Rejected, Unavailable
 
 if TYPE_CHECKING:
@@ -67,13 +68,35 @@ async def on_every_shard(
     return done
 
 
-async def last_shard(client: "AsyncClient") -> int:
-    """The highest number of any shard, as the leaders say."""
+async def all_owners(client: "AsyncClient") -> list[Owner]:
+    """Every shard, as the leaders say."""
 
     async def nothing(keys: list[bytes]) -> list[bytes]:
         return keys
 
-    return max(owner.shard for owner, _ in await on_every_shard(client, nothing))
+    return [owner for owner, _ in await on_every_shard(client, nothing)]
+
+
+async def last_shard(client: "AsyncClient") -> int:
+    """The highest number of any shard, as the leaders say."""
+    return max(owner.shard for owner in await all_owners(client))
+
+
+async def durable_ends(client: "AsyncClient", ranges: Sequence[range]) -> list[Cursor | None]:
+    """The end of the stream of each range of slots, or None if no shard has exactly those."""
+    known = client._map.slots()
+    calls = [Call(["ED.FEED", known.key_in(it), "SLOTS", f"{it[0]}-{it[-1]}"], parse_cursor) for it in ranges]
+    await client._router.run(calls)
+
+    async def end_of(slots: range, call: Call[Cursor]) -> Cursor | None:
+        # A node of 0.1.0 takes no slots, so it is asked for them afterwards.
+        if isinstance(call.outcome, Rejected) and "wrong number of arguments" in str(call.outcome):
+            await client._router.run([call := Call(["ED.FEED", call.key], parse_cursor)])
+            if (await owners_in(client, [slots]))[0].slots != slots:
+                return None
+        return None if isinstance(call.outcome, Rejected) and str(call.outcome).startswith("SPLIT") else call.result()
+
+    return [await end_of(slots, call) for slots, call in zip(ranges, calls)]
 
 
 async def exists(client: "AsyncClient", shard: int) -> bool:

@@ -20,8 +20,11 @@ from ._names import Name
 from ._replies import Dismissal
 from ._runtime import Args, Connection, Runtime
 from ._secrets import Edition, edition_of
+from ._write_id import FIRST_VERSION
 
 MAX_IDLE_PER_NODE = 128
+RELEASE: list[Args] = [("ED.FAMILIES",), ("ED.CLIENT", "0.2.0")]
+"""Tells a node this client's release. A node of 0.1.0 knows only the first command."""
 
 
 @dataclass
@@ -240,14 +243,15 @@ class Pool:
     async def _dial_at(self, address: str, route: str, give_up: GiveUp, until: float) -> Dialled:
         # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,
         # receives no write.
-        questions: list[Args] = [("ED.IDS",), ("ED.TICKET",), ("ED.DEADLINE",), ("ED.FAMILIES",)]
+        questions: list[Args] = [("ED.IDS",), ("ED.TICKET",), ("ED.DEADLINE",), *RELEASE]
         asked_at, authorities = time.monotonic(), edition_of(self._tls_ca)
-        connection, (ids, pair, node_ms, _) = await self._greet(address, route, questions, give_up, until)
+        connection, (ids, pair, node_ms, *_, version) = await self._greet(address, route, questions, give_up, until)
         try:
             cluster_id = self._cluster.accept(ids)
         except redis.RedisError:
             await connection.close()
             raise
+        self._cluster.keeps_ids |= isinstance(version, int) and version >= FIRST_VERSION
         issuer, ticket = pair if isinstance(pair, list) and len(pair) == 2 else (None, None)
         deadline = Deadline(node_ms, asked_at, self._reply_timeout) if isinstance(node_ms, int) else None
         return Dialled(connection, cluster_id, issuer, ticket, deadline, Ordering(), authorities)

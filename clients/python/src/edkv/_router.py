@@ -80,6 +80,8 @@ class Router:
         """The slots of the writes that were cancelled after they were sent, and are still under way. Later calls on
         those slots wait, since the writes could otherwise land after them.
         """
+        self._last_receipts: dict[int, Receipt] = {}
+        """By shard. A write that is lost was lost in a cut after that receipt."""
         self._lock = threading.RLock()
         """Makes each attempt either sent before its cancellation, or never. A signal's handler may make a call."""
 
@@ -159,7 +161,11 @@ class Router:
     def _mark_unreachable(self, calls: Sequence[Call[Any]]) -> None:
         """Fails a call as `Unreachable` if its shard has a live leader that only this client cannot reach."""
         for call in calls:
-            if call.unreached and (replica := self._map.who_confirms(call.shard, call.unreached)):
+            if (
+                call.unreached
+                and not call.is_asking
+                and (replica := self._map.who_confirms(call.shard, call.unreached))
+            ):
                 call.outcome = Unreachable(
                     f"shard {call.shard} is unavailable, and nothing was changed: {replica} says that the leader "
                     f"{call.unreached} is up, but this client cannot reach it: {call.outcome}"
@@ -220,6 +226,8 @@ class Router:
                 attempt.is_sent = not (attempt.is_cancelled or must_wait or is_late)
             return attempt.is_sent
 
+        for call in calls if self._cluster.keeps_ids else ():
+            call.identify(self._timeout + self._reply_timeout, self._last_receipts.get(call.shard))
         requests = [request for call in calls for request in call.requests]
         address = self._dial(leader)
         blocks_for, writes = calls[0].blocks_for, any(call.writes for call in calls)
@@ -244,6 +252,9 @@ class Router:
             if receipt and self._cluster.is_replaced(receipt, isinstance(call.outcome, Receipt)):
                 call.receipt = None
                 call.outcome = Unanswered("the answer is from a history that a recovery has replaced")
+            # A question gets its write's receipt, which may be of an earlier leader.
+            if call.receipt and not call.is_asking:
+                self._last_receipts[call.receipt.shard] = call.receipt
             if not isinstance(call.outcome, NotApplied | Unanswered):
                 self._map.note_served(call.shard)
             if receipt and self._cluster.is_news(receipt):

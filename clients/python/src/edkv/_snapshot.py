@@ -21,6 +21,7 @@ from ._changes import Cursor, Record, ShardCopy, Type, pairs, parse_entry_id, wi
 from ._commands import ed_call, marked_call, scored, unchanged
 from ._errors import Lost, Rejected
 from ._frozen import take_frozen
+from ._owners import durable_ends
 from ._types import Answer
 
 if TYPE_CHECKING:
@@ -48,14 +49,18 @@ AFTER_WRONG_TYPE: dict[str, Read] = dict(zip(["ED.GET", *SCANS], [*((scan, b"0")
 
 
 async def take_snapshot(
-    client: "AsyncClient", key: bytes, prefixes: Sequence[bytes], check_open: Callable[[], None]
-) -> tuple[ShardCopy, Cursor]:
-    """Returns the data of the shard of `key`, and the place in the feed that the data is of.
+    client: "AsyncClient", slots: range, prefixes: Sequence[bytes], check_open: Callable[[], None]
+) -> tuple[ShardCopy, Cursor] | None:
+    """Returns the data of the shard that has `slots`, and the place in the feed that the data is of. Returns None if no
+    shard has exactly those slots.
 
     A thread cannot be cancelled, so `check_open` is called between steps, and may raise.
     """
     while True:
-        attempt = Attempt(client, await client._run(client._feed_end_call(key)), prefixes, check_open)
+        [start] = await durable_ends(client, [slots])
+        if start is None:
+            return None
+        attempt = Attempt(client, start, prefixes, check_open)
         try:
             if await attempt.run():
                 return attempt.copy, attempt.cursor
@@ -65,7 +70,8 @@ async def take_snapshot(
             if str(error).startswith("SPLIT"):
                 continue
             # A recovery may have ended the history that the attempt's mark and stream were of.
-            if (await client._run(client._feed_end_call(key))).stream == attempt.cursor.stream:
+            [end] = await durable_ends(client, [slots])
+            if end and end.stream == attempt.cursor.stream:
                 raise
 
 

@@ -26,7 +26,7 @@ pub(super) struct Handover {
     successor: NodeId,
     /// When the handover began, or last had entries to wait for.
     pub(super) waiting_since: Time,
-    /// See [`Replica::hand_over_slowly`](crate::Replica::hand_over_slowly).
+    /// See [`Succession::hand_over_slowly`](crate::Succession::hand_over_slowly).
     disk_wait: Duration,
 }
 
@@ -65,15 +65,31 @@ impl Leader {
         if successor == core.id || !core.log.membership().is_voter(successor) {
             return Err(ChangeError::Inapplicable);
         }
-        if !self.successors(core, now).contains(&successor) {
+        let successors = self.successors(core, now);
+        if !successors.contains(&successor) {
             return Err(ChangeError::NotReady);
         }
-        self.intended = Some(Handover { successor, waiting_since: now, disk_wait });
+        // A retiring leader's host asks again and again.
+        let earlier = self.intended.filter(|_| core.retiring).map(|it| it.waiting_since);
+        self.intended = Some(Handover { successor, waiting_since: earlier.unwrap_or(now), disk_wait });
         self.review_handover(core, now);
-        if self.intended.is_some() {
-            core.send(successor, Body::LinkTest { sent: now, entries: Default::default() });
+        if self.intended.is_some() && earlier.is_none() {
+            for id in if core.retiring { successors } else { vec![successor] } {
+                core.send(id, Body::LinkTest { sent: now, entries: Default::default() });
+            }
         }
         Ok(())
+    }
+
+    pub(crate) fn forget_link_check(&mut self, id: NodeId) {
+        // A handover that is under way has asked already, and will not ask again.
+        if self.intended.is_none() {
+            self.followers.entry(id).and_modify(|it| it.checked_at = None);
+        }
+    }
+
+    pub(crate) fn cancel_handover(&mut self) -> bool {
+        self.intended.take().or(self.draining.take()).is_some()
     }
 
     /// Notes that the links of follower `id` have passed the check that was `asked` for then.
@@ -82,14 +98,20 @@ impl Leader {
         self.review_handover(core, now);
     }
 
-    /// Begins to drain once the successor's links have passed. A retiring leader cannot stay, and so waits for no check.
+    /// Begins to drain once the successor's links have passed. A retiring leader cannot stay. So after half a lease it takes
+    /// any successor that has passed, and after a lease one that has not.
     fn review_intention(&mut self, core: &RaftCore, now: Time) {
         let Some(Handover { successor, waiting_since, disk_wait }) = self.intended else { return };
-        let checked_at = self.followers.get(&successor).and_then(|it| it.checked_at);
-        let is_checked = core.retiring || checked_at.is_some_and(|at| now - at < core.config.grace_period());
-        if now - waiting_since >= core.config.queue_timeout() {
+        let (fit, waited, lease) = (self.successors(core, now), now - waiting_since, core.config.lease);
+        let is_checked =
+            |id: &NodeId| self.followers[id].checked_at.is_some_and(|at| now - at < core.config.grace_period());
+        let wanted = fit.contains(&successor).then_some(successor);
+        let chosen = (wanted.filter(is_checked))
+            .or(fit.into_iter().find(is_checked).filter(|_| core.retiring && waited >= lease / 2))
+            .or(wanted.filter(|_| core.retiring && waited >= lease));
+        if waited >= core.config.queue_timeout() {
             self.intended = None;
-        } else if is_checked && self.successors(core, now).contains(&successor) {
+        } else if let Some(successor) = chosen {
             (self.intended, self.draining) = (None, Some(Handover { successor, waiting_since: now, disk_wait }));
         }
     }
@@ -240,7 +262,7 @@ impl Leader {
     }
 
     /// Sends the release to every follower, so that the reachable ones need not wait for their follower leases to end,
-    /// and the epoch ends whole if the winner has every entry. A deposed leader names the replica that knew a later term
+    /// and the epoch ends whole if the winner has every entry that was shown. A deposed leader names the replica that knew a later term
     /// as its `successor`, so that the followers start no rival campaign.
     pub(crate) fn step_down(&self, core: &mut RaftCore, successor: Option<NodeId>) {
         let (previous, commit, keep_after) = (core.log.last(), core.log.commit(), self.keep_after(core));
@@ -257,7 +279,7 @@ impl Leader {
                 };
                 core.send(id, Body::AppendEntries(append));
             }
-            core.send(id, Body::Release { release: Release(previous), successor, may_overtake: false });
+            core.send(id, Body::Release { release: core.own_release(), successor, may_overtake: false });
         }
     }
 }

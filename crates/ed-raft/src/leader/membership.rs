@@ -171,21 +171,65 @@ impl Leader {
         self.review_lease(core);
     }
 
-    /// Moves one voter's standing by one step, if one is due and the group would keep a fit majority.
+    /// Moves one voter's standing by one step, or else changes the trust in disks, if that is due.
     pub(crate) fn review_standings(&mut self, core: &mut RaftCore, now: Time) {
         core.arrears.retain(|id| self.followers.contains_key(id));
         for (&id, progress) in &self.followers {
             core.arrears.review(id, progress, core.hard.term, &core.config);
         }
+        let is_absent = |id, progress: &Progress| {
+            core.arrears.is_due_for_write_off(id, progress.storing, &core.config) || now >= self.write_off_at(core, id)
+        };
+        // A disk that is not verified when the trust begins may be an old copy already.
+        let is_trusted = |it: &Member| core.config.trusts_disks && (it.is_trusted || self.is_current(core, now, it));
+        // Without the trust, a majority that has only just rebooted could commit nothing.
+        let trusting = || core.log.membership().trusting(is_trusted).filter(|it| self.has_fit_majority(core, now, it));
+        self.adopt_in_turn(core, now, self.next_standings(core, now, is_absent).or_else(trusting));
+    }
+
+    /// See [`Replica::prepare_reboot`](crate::Replica::prepare_reboot).
+    pub(crate) fn prepare_reboot(&mut self, core: &mut RaftCore, now: Time, id: NodeId) -> bool {
+        self.wake(core, now);
+        let (membership, elected_at) = (core.log.membership(), self.elected_at);
+        let is_gone_for =
+            |span, it: &Progress| it.silence(now, elected_at) >= span || it.storing.has_stopped(&core.config);
+        // A new leader counts a silence from its election, so a short one shows nothing.
+        let has_answered = |it: &Progress| it.heard().is_some() && !is_gone_for(core.config.lease, it);
+        let is_present = |it: &Member| self.followers.get(&it.id).is_none_or(has_answered);
+        // Other members may be about to reboot too, so their disks are relied on only if nobody can be written off.
+        let will_count = |it: &Member| it.is_trusted || (it.id != id && core.config.write_off_after.is_none());
+        let has_quorum = membership.is_majority(|it| will_count(it) && self.is_fit(core, now, it))
+            || membership.voters().all(|it| it.standing == Standing::WrittenOff || is_present(it));
+        if has_quorum {
+            return membership == core.log.committed_meta().membership() && self.serving(core, now).is_ok();
+        }
+        // A leader that has slept needs a new round to tell which voters are fit.
+        self.quiet_after = None;
+        let is_absent = |_, it: &Progress| is_gone_for(core.config.grace_period() / 2, it);
+        let next = core.config.write_off_after.and_then(|_| self.next_standings(core, now, is_absent));
+        self.adopt_in_turn(core, now, next);
+        false
+    }
+
+    /// The membership with one voter's standing moved by one step, if one is due and the group would keep a fit majority.
+    fn next_standings(
+        &self,
+        core: &RaftCore,
+        now: Time,
+        is_absent: impl Fn(NodeId, &Progress) -> bool,
+    ) -> Option<Membership> {
         let membership = core.log.membership();
         let stepped = |it: &Member| {
-            let is_due = |progress: &Progress| core.arrears.is_due_for_write_off(it.id, progress.storing, &core.config);
-            let stores_nothing = self.followers.get(&it.id).is_some_and(is_due);
-            let is_absent = stores_nothing || now >= self.write_off_at(core, it.id);
+            let is_absent = self.followers.get(&it.id).is_some_and(|progress| is_absent(it.id, progress));
             let standing = write_off::next_standing(it.standing, is_absent, || self.is_current(core, now, it))?;
             Some(membership.with(Member { standing, ..*it }))
         };
-        let next = membership.voters().filter_map(stepped).find(|next| self.has_fit_majority(core, now, next));
+        membership.voters().filter_map(stepped).find(|next| self.has_fit_majority(core, now, next))
+    }
+
+    /// Appends `next`, if the last change has committed.
+    fn adopt_in_turn(&mut self, core: &mut RaftCore, now: Time, next: Option<Membership>) {
+        let membership = core.log.membership();
         if let Some(next) = next
             && self.serving(core, now).is_ok()
             && (membership == core.log.committed_meta().membership() || mutant::on("write-off-without-a-commit"))

@@ -179,8 +179,7 @@ impl Leader {
         };
         leader.track_members(core);
 
-        // Only an epoch's own leader knows where the epoch ended. The epoch is whole only if this log ends exactly
-        // there.
+        // Only an epoch's own leader knows where the epoch ended. The epoch is whole only if this log reaches there.
         let is_whole = core.holds_a_whole_term() || mutant::on("whole-without-a-release");
         let previous = if is_whole { Ending::Whole } else { Ending::Cut };
         core.append(Payload::Settle { previous });
@@ -259,7 +258,9 @@ impl Leader {
             return 0;
         }
         let (tail, window) = (self.tail(core, now), core.config.window);
-        let is_too_old = tail.age >= window.age && !mutant::on("ignore-the-windows-age");
+        // A sick leader's queue must become short enough for a handover.
+        let oldest = if core.is_aside { window.age.min(core.config.lease / 2) } else { window.age };
+        let is_too_old = tail.age >= oldest && !mutant::on("ignore-the-windows-age");
         if is_too_old || tail.entries >= window.entries || stalls::is_disk_behind(core) {
             0
         } else if tail.entries == 0 {

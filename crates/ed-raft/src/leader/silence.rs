@@ -6,7 +6,7 @@ use super::{Leader, Tail};
 use crate::raft_core::RaftCore;
 use crate::{Body, Message, NodeId, Time};
 
-/// Unless a quorum says that it waits, a leader waits for a [queue](crate::inflow) until its quorum's last answer is
+/// Unless a follower says that it waits, a leader waits for a [queue](crate::inflow) until its quorum's last answer is
 /// this many leases old, and for one more. That covers a round trip through two full links.
 const LEASES_IN_A_QUEUE: u32 = 8;
 
@@ -31,8 +31,9 @@ impl Leader {
     /// keeps its tail. A leader that could not win it waits for longer.
     fn longest_silence(&self, core: &RaftCore, last_contact: Time) -> Duration {
         let config = &core.config;
-        // A retiring replica's voters may be retiring too, and would then grant no pre-vote.
-        if (core.retiring && !core.log.is_all_committed()) || !self.was_replaceable(core, last_contact) {
+        // A retiring replica's voters may be retiring too, and would then grant no pre-vote. And it would exit before a
+        // stalled link had carried its release.
+        if core.retiring || !self.was_replaceable(core, last_contact) {
             config.grace_period()
         } else if self.has_large_tail(core) {
             // Its requests for votes would wait behind those writes.
@@ -77,12 +78,6 @@ impl Leader {
         }
     }
 
-    /// Puts off stepping down, because messages to or from a follower are in a queue that moves.
-    pub(crate) fn wait_for_a_queue(&mut self, core: &RaftCore, now: Time) {
-        let latest = self.last_contact() + core.config.lease * LEASES_IN_A_QUEUE;
-        self.quorum_waits_until = self.quorum_waits_until.max(latest.min(now + core.config.lease));
-    }
-
     /// Without a lease, looks at the bytes `received` from each silent follower. Its responses may be behind them.
     pub(crate) fn review_inflow(&mut self, core: &RaftCore, now: Time, mut received: impl FnMut(NodeId) -> u64) {
         if self.has_lease(now) {
@@ -91,10 +86,11 @@ impl Leader {
         let mut is_queued = false;
         for (&id, progress) in &mut self.followers {
             let is_silent = progress.heard().is_some_and(|round_id| now >= round_id.lease_end());
-            is_queued |= is_silent && progress.inflow.read(now, received(id), &core.config).is_some();
+            is_queued |= is_silent && progress.inflow.read(now, received(id), &core.config) > Some(0);
         }
         if is_queued {
-            self.wait_for_a_queue(core, now);
+            let latest = self.last_contact() + core.config.lease * LEASES_IN_A_QUEUE;
+            self.quorum_waits_until = self.quorum_waits_until.max(latest.min(now + core.config.lease));
         }
     }
 

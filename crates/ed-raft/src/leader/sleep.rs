@@ -102,7 +102,8 @@ impl Leader {
         let can_wait = |it: &Progress| {
             // A follower with a backlog is on probation, and more rounds would only add to its work.
             let is_up = it.is_attached() && matches!(it.phase, Phase::Running | Phase::Probation);
-            let has_all = is_up && it.sent == core.log.last().index;
+            // A follower that the host allows no entries gains nothing by a round.
+            let has_all = is_up && (it.sent == core.log.last().index || it.limit == 0);
             (has_all || self.is_absent(core, it)) && it.transfer.is_none()
         };
         let is_covered = || self.followers.values().all(can_wait) && self.has_attached_quorum(core);
@@ -138,10 +139,13 @@ impl Leader {
                     && it.disk_state.is_some_and(|it| member.is_verified_by(it))
             }
         };
+        let is_absent = |it: &Member| self.followers.get(&it.id).is_some_and(|it| self.is_absent(core, it));
+        let is_trusted = |it: &Member| core.config.trusts_disks && (it.is_trusted || !is_absent(it));
         core.log.is_all_committed()
             && self.is_steady(core, now)
             && now < self.sleeps_until(core)
             && core.log.membership().members().iter().all(needs_nothing)
+            && core.log.membership().trusting(is_trusted).is_none()
             && self.has_attached_quorum(core)
     }
 

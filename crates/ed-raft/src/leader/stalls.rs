@@ -1,13 +1,9 @@
 //! What a leader tells its [`Health`](crate::health::Health): it asks the followers for reports while something is late,
 //! and sums them up.
 
-use std::collections::VecDeque;
-use std::ops::Range;
-use std::time::Duration;
-
 use super::Leader;
 use super::progress::Progress;
-use crate::health::{Followers, Observation, QUESTIONS_IN_A_LEASE, Verdict};
+use crate::health::{Followers, Observation, Verdict};
 use crate::probation::{Cause, Sample};
 use crate::raft_core::RaftCore;
 use crate::{Body, Challenge, Index, NodeId, Phase, StallReport, Time};
@@ -15,12 +11,19 @@ use crate::{Body, Challenge, Index, NodeId, Phase, StallReport, Time};
 /// A follower that has answered nothing for this many leases could not take over.
 const LEASES_OF_SILENCE: u32 = 3;
 
-/// A follower's reports during one inquiry.
+/// A follower's reports during one inquiry. Their times are by the links' clock.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Reports {
+    first_at: Option<Time>,
     latest: Option<StallReport>,
-    /// Running totals of the bytes received, oldest first, each with its time by the links' clock.
-    totals: VecDeque<(Time, u64)>,
+    /// The new bytes that the reports have shown, and when the last of them did.
+    moved: u64,
+    moved_at: Option<Time>,
+    /// Whether the follower's node has received bytes that the connection for this group has yet to vouch for.
+    has_unclaimed_bytes: bool,
+    /// See [`Hints::note_carried`](crate::Hints::note_carried), and (below) its value when bytes last counted.
+    carried_at: Option<Time>,
+    counted_carry: Option<Time>,
     /// What the follower held when entries last had to be sent again, and whether that was the second time.
     rewound: Option<(Index, bool)>,
 }
@@ -32,30 +35,33 @@ impl Reports {
         self.rewound = Some((held, self.rewound.is_some_and(|(earlier, _)| earlier >= held)));
     }
 
-    /// Returns the bytes that have arrived since the last report.
-    fn add(&mut self, report: StallReport, clock: Time, counted_since: Time) -> u64 {
+    /// Notes progress that the group's own connection has shown, and that so needs no count of bytes.
+    pub(super) fn note_movement(&mut self, clock: Time) {
+        self.moved_at = Some(clock);
+    }
+
+    /// Returns the bytes that have arrived since the last report. They are progress if the follower `lacks_entries`.
+    fn add(&mut self, report: StallReport, clock: Time, lacks_entries: bool) -> u64 {
         let bytes = self.latest.replace(report).map_or(0, |earlier| report.received.saturating_sub(earlier.received));
-        let total = self.totals.back().map_or(0, |&(_, total)| total.saturating_add(bytes));
-        // The clock may stand still for any length of time.
-        if self.totals.len() > 1 {
-            self.totals.pop_back_if(|(at, _)| *at == clock);
+        if self.first_at.is_none() {
+            (self.first_at, self.counted_carry) = (Some(clock), self.carried_at);
         }
-        self.totals.push_back((clock, total));
-        while self.totals.get(1).is_some_and(|&(at, _)| at <= counted_since) {
-            self.totals.pop_front();
+        if bytes > 0 && lacks_entries {
+            (self.moved, self.has_unclaimed_bytes) = (self.moved.saturating_add(bytes), true);
         }
+        self.claim_bytes(clock);
         bytes
     }
 
-    /// The bytes that arrive in the `counted` period, at the rate that the reports show. Questions queue behind entries,
-    /// so a time without reports is not a time without bytes. `interval` is the usual time between two reports.
-    fn moved(&self, counted: Range<Time>, interval: Duration, held: Index) -> u64 {
-        let is_futile = self.rewound.is_some_and(|(earlier, is_again)| is_again && earlier >= held);
-        let last = self.totals.back().filter(|&&(at, _)| at >= counted.start && !is_futile);
-        self.totals.front().zip(last).map_or(0, |(first, last)| {
-            let scale = (counted.end - counted.start).div_duration_f64(last.0 - first.0 + interval);
-            ((last.1 - first.1) as f64 * scale.max(1.0)) as u64
-        })
+    fn claim_bytes(&mut self, clock: Time) {
+        if self.has_unclaimed_bytes && (self.carried_at.is_none() || self.carried_at > self.counted_carry) {
+            (self.moved_at, self.counted_carry, self.has_unclaimed_bytes) = (Some(clock), self.carried_at, false);
+        }
+    }
+
+    /// When new bytes last reached a follower that holds the log up to `held`.
+    fn moved_at(&self, held: Index) -> Option<Time> {
+        self.moved_at.filter(|_| !self.rewound.is_some_and(|(earlier, is_again)| is_again && earlier >= held))
     }
 }
 
@@ -80,20 +86,19 @@ impl Leader {
             is_settled: core.log.committed_meta().epoch() == core.term(),
             follows_a_stall: core.stall_heard_at.is_some_and(|at| now - at < core.config.grace_period()),
             is_ending: core.retiring || self.draining.or(self.handover).is_some(),
-            followers: self.health.counted_since().map(|since| self.sum_up(core, now, since)),
+            followers: self.health.is_asking().then(|| self.sum_up(core, now)),
         };
         let verdict = self.health.review(now, &core.config, seen);
         if self.health.take_question(now, core.config.lease) {
-            let challenge = self
-                .health
-                .rate_to_beat()
-                .map(|rate| Challenge::new(Sample::of_tail(core).bytes(), rate, self.health.wait(), &core.config));
+            let bytes =
+                self.health.challenges().map(|is_stuck| if is_stuck { Sample::of_tail(core).bytes() } else { 0 });
+            let challenge = bytes.map(|bytes| Challenge::new(bytes, self.health.wait()));
             for (&id, progress) in &mut self.followers {
                 if progress.questions.take_turn(now, progress.silence(now, self.elected_at), core.config.lease) {
                     core.send(id, Body::Stalled(challenge.filter(|_| core.log.membership().is_voter(id))));
                 }
             }
-        } else if seen.followers.is_some() && self.health.counted_since().is_none() {
+        } else if seen.followers.is_some() && !self.health.is_asking() {
             self.followers.iter_mut().for_each(|(_, progress)| progress.reports = Reports::default());
         }
         if verdict != Verdict::Lead {
@@ -106,6 +111,26 @@ impl Leader {
         self.health.note_link_wait(now, now - since, core.config.lease);
     }
 
+    pub(crate) fn note_carried(&mut self, mut carried_at: impl FnMut(NodeId) -> Time) {
+        if self.health.is_asking() {
+            self.followers.iter_mut().for_each(|(&id, progress)| progress.reports.carried_at = Some(carried_at(id)));
+        }
+    }
+
+    /// Follower `id` gets bytes and no message, so questions may not reach it either.
+    pub(crate) fn on_congested(&mut self, core: &RaftCore, now: Time, id: NodeId) {
+        self.quorum_waits_until = self.quorum_waits_until.max(now + core.config.lease);
+        let lacks_entries = |it: &&mut Progress| it.held < core.log.last().index && self.health.is_asking();
+        if let Some(Progress { reports, .. }) = self.followers.get_mut(&id).filter(lacks_entries) {
+            reports.has_unclaimed_bytes = true;
+            reports.claim_bytes(self.health.clock());
+        }
+    }
+
+    pub(crate) fn is_finishing_slowly(&self) -> bool {
+        self.health.is_finishing_slowly()
+    }
+
     pub(crate) fn on_challenge_met(&mut self, core: &RaftCore, now: Time) {
         self.health.note_outdone(now, core.config.lease);
     }
@@ -113,7 +138,7 @@ impl Leader {
     /// The group's clients have waited out a deadline already. A write of its own would only be lost, after another.
     pub(crate) fn share_a_stall(&mut self, core: &mut RaftCore, now: Time) {
         core.stall_heard_at = Some(now);
-        if self.sum_up(core, now, now).could_take_over {
+        if self.sum_up(core, now).could_take_over {
             // The successor must know that it is on trial.
             self.followers.keys().for_each(|&id| core.send(id, Body::Stalled(None)));
             self.failed.get_or_insert_default();
@@ -121,7 +146,7 @@ impl Leader {
         }
     }
 
-    fn sum_up(&self, core: &RaftCore, now: Time, since: Time) -> Followers {
+    fn sum_up(&self, core: &RaftCore, now: Time) -> Followers {
         let lease = core.config.lease;
         // Behind a long queue, a follower answers only old rounds, or none. It still says that it waits.
         let is_waiting = |it: &Progress| self.health.is_outdone(now) && now < it.waits_until + lease;
@@ -136,35 +161,21 @@ impl Leader {
         let could_take_over =
             core.log.membership().quorum_value(able).is_some() || self.followers.values().any(has_rival);
 
-        let interval = lease / QUESTIONS_IN_A_LEASE;
-        let received = |it: &Progress| it.reports.moved(since..self.health.clock(), interval, it.held);
-        let moved = |it: &Progress| match it.flushed.min(core.disk.flushed()) == core.log.last().index {
-            true => u64::MAX,
-            false => received(it),
-        };
-        // If the tail does not reach a follower that is up to date either, the fault is this leader's.
-        let is_behind = |it: &Progress| it.flushed.max(it.assumed) < core.log.commit() || it.transfer.is_some();
-        let is_starved = |it: &Progress| is_able(it) && !is_behind(it) && Some(it.held) < self.health.oldest_waiting();
-        let is_moving = |it: &Progress| Some(moved(it) >= core.config.min_progress_bytes());
-        let is_catching_up = self.quorum_value(core, true, is_moving) == Some(true)
-            && self.followers.values().any(|it| is_behind(it) && is_moving(it) == Some(true))
-            && !self.followers.values().any(is_starved);
-        // The connections share the leader's link unevenly. What a minority takes beyond its share is no fault of the link.
-        let to_quorum = self.quorum_value(core, u64::MAX, |it| Some(moved(it))).unwrap_or(0);
-        let even_share = self.followers.values().map(|it| received(it) / self.followers.len() as u64).sum::<u64>();
+        let voters = || core.log.membership().voters().filter_map(|it| self.followers.get(&it.id));
         Followers {
             could_take_over,
             are_flushing: self.quorum_value(core, true, |it| Some(it.is_only_flushing())) == Some(true),
-            moved: even_share.clamp(to_quorum, to_quorum.saturating_mul(2)),
-            catching_up_for: is_catching_up.then(|| core.term().0.saturating_sub(core.log.committed_meta().epoch().0)),
+            reported_at: voters().filter_map(|it| it.reports.first_at).min(),
+            moved_at: voters().filter_map(|it| it.reports.moved_at(it.held)).max(),
+            moved: voters().fold(0, |sum, it| sum.saturating_add(it.reports.moved)),
         }
     }
 
     pub(crate) fn on_stall_report(&mut self, core: &RaftCore, now: Time, from: NodeId, report: StallReport) {
-        // A follower that knows of a stall tests its links before it campaigns.
+        // A follower that knows of a stall checks its links before it campaigns.
         self.on_receiving(core, now, from, core.config.lease / 2);
-        let Some((progress, since)) = self.followers.get_mut(&from).zip(self.health.counted_since()) else { return };
-        let bytes = progress.reports.add(report, self.health.clock(), since);
+        let Some(progress) = self.followers.get_mut(&from).filter(|_| self.health.is_asking()) else { return };
+        let bytes = progress.reports.add(report, self.health.clock(), progress.held < core.log.last().index);
         // Heartbeats, and entries that the follower drops, would add up for ever.
         let waits_for_the_link = !report.is_busy && !progress.storing.has_stopped(&core.config);
         if waits_for_the_link && (progress.held < progress.sent || progress.is_awaiting_snapshot()) {

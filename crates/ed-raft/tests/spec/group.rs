@@ -75,7 +75,7 @@ impl Group {
         self.create(ids);
         self.campaign(ids[0], RoleName::Leader);
         self.wait(self.config.lease, |_| false);
-        assert!(ids.iter().all(|id| self.replica(*id).is_ready(self.hosts[id].clock)));
+        assert!(ids.iter().all(|id| self.replica(*id).status().is_ready(self.hosts[id].clock)));
         self.story.clear();
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use ed_raft::{
-    Boot, Config, Index, LinkTests, Message, NodeId, Receipt, Refusal, Replica, SnapshotMeta, Stored, Term, Time,
+    Boot, Config, Index, LinkChecks, Message, NodeId, Receipt, Refusal, Replica, SnapshotMeta, Stored, Term, Time,
     Write, WriteId,
 };
 
@@ -54,7 +54,7 @@ pub(crate) struct Host {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Process {
     pub(crate) replica: Replica,
-    link_tests: LinkTests,
+    link_checks: LinkChecks,
     pub(crate) committed: Vec<Data>,
     speculative: Vec<(Index, Data)>,
     /// The term that `speculative` belongs to.
@@ -97,7 +97,7 @@ impl Host {
         let committed = self.disk.snapshot.clone();
         self.process = Some(Process {
             replica,
-            link_tests: LinkTests::default(),
+            link_checks: LinkChecks::default(),
             committed,
             speculative: Vec::new(),
             leading: None,
@@ -205,17 +205,17 @@ impl Process {
         }
 
         let mut messages = Vec::new();
-        self.replica.test_links(now, &mut self.link_tests);
+        self.replica.hints().check_links(now, &mut self.link_checks);
         self.replica.poll_messages(now, &mut messages);
         packets.extend(messages.into_iter().map(Packet::Message));
 
-        self.committed.extend(self.replica.unapplied().map(|(_, value)| value.into()));
+        self.committed.extend(self.replica.log().unapplied().map(|(_, value)| value.into()));
         self.replica.applied();
         let still_leads = std::mem::replace(&mut self.leading, self.replica.leading()) == self.leading;
         self.speculative.retain(|(index, _)| still_leads && *index > self.replica.committed_meta().last().index);
 
-        for to in self.replica.snapshots_wanted(now) {
-            let snapshot_meta = self.replica.begin_snapshot(to, 0).expect("the replica asked for it");
+        for to in self.replica.peers().snapshots_wanted(now) {
+            let snapshot_meta = self.replica.catch_up().begin_snapshot(to, 0).expect("the replica asked for it");
             packets.push(Packet::Snapshot { to, snapshot_meta, values: self.committed.clone() });
         }
     }

@@ -1,8 +1,12 @@
 //! Promises that the protocol cannot keep, as tests that are expected to fail, and tests of those that it keeps by now.
 
 use std::collections::VecDeque;
+use std::time::Duration;
+
+use ed_raft::{Body, Message, NodeId, Replica, Time};
 
 use crate::group::Group;
+use crate::host::Packet;
 
 /// Runs commands that are separated by commas, and returns the output of the last.
 fn play(group: &mut Group, commands: &str) -> String {
@@ -101,6 +105,38 @@ fn a_leader_whose_connections_break_after_a_few_megabytes_is_replaced() {
     assert!(!leads_on_over_a_link_that_breaks_after(2_500_000));
 }
 
+/// The group's connections from a carry nothing, while other groups' bytes go on arriving. The challenges of a ask for
+/// `bytes_a_lease`. Returns whether b leads after fifteen leases.
+fn replaces_a_leader_with_stuck_connections(bytes_a_lease: u64) -> bool {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, lose entries from a to b c, lose heartbeats from a to b c");
+    play(&mut group, "hold reports from a to b c, put x at a");
+    for step in 1..=300 {
+        group.host(NodeId(0)).call(|replica, _| replica.hints().note_carried(|_| Time::ZERO));
+        for mut packet in std::mem::take(&mut group.network.held) {
+            if let Packet::Message(Message { body: Body::Stalled(Some(challenge)), .. }) = &mut packet {
+                challenge.bytes_a_lease = bytes_a_lease;
+            }
+            group.network.arriving.extend([packet]);
+        }
+        let bytes = step * 20;
+        play(&mut group, &format!("received {bytes} at b, received {bytes} at c, wait 10ms campaigning b"));
+    }
+    play(&mut group, "status b").contains("leader")
+}
+
+#[test]
+fn other_groups_bytes_keep_no_leader_whose_own_connections_are_stuck() {
+    assert!(replaces_a_leader_with_stuck_connections(0));
+}
+
+/// Only a leader of 0.1.0 asks for a speed.
+#[test]
+#[should_panic(expected = "known issue: the stuck leader stays")]
+fn other_groups_bytes_keep_no_leader_of_the_last_release_whose_own_connections_are_stuck() {
+    assert!(replaces_a_leader_with_stuck_connections(100 << 10), "known issue: the stuck leader stays");
+}
+
 #[test]
 fn nobody_resigns_when_no_link_carries_large_messages() {
     let mut group = Group::default();
@@ -129,6 +165,19 @@ fn with_faulty_followers() -> Group {
     group
 }
 
+/// Each link carries seven probes a second, and a probe in every heartbeat would leave over a hundred in each queue.
+#[test]
+fn a_leader_fills_no_narrow_link_with_probes() {
+    let mut group = with_faulty_followers();
+    play(&mut group, "lose entries from a to b c, lose heartbeats from a to b c, lose reports from a to b c");
+    play(&mut group, "put x at a, hold lease_probes from a to b c");
+    for _ in 0..28 {
+        play(&mut group, "wait 140ms campaigning b c, trickle lease_probes from a to b c");
+    }
+    assert!(play(&mut group, "status a").starts_with("a: leader"));
+    assert!(group.network.held.len() < 40, "{} probes are queued", group.network.held.len());
+}
+
 #[test]
 fn a_leader_whose_probes_queue_stays_if_no_link_is_better() {
     for gap_ms in [40, 70, 100, 140] {
@@ -155,10 +204,9 @@ fn a_stalled_leader_hears_of_a_later_term_although_no_append_arrives() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the narrow links pass for a partition")]
 fn a_leader_stays_although_no_link_carries_a_probe_in_every_lease() {
     let epochs = trickle_probes(&mut with_faulty_followers(), 250);
-    assert_eq!(epochs, "b: epochs 1 current", "known issue: the narrow links pass for a partition");
+    assert_eq!(epochs, "b: epochs 1 current", "the narrow links pass for a partition");
 }
 
 /// The links of a carry 1.6 MB a second, and the others are fast.
@@ -264,11 +312,56 @@ fn a_hung_disk_is_written_off_although_no_leader_lasts_for_the_whole_delay() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the faulty follower leads")]
 fn a_follower_whose_links_drop_large_messages_wins_no_election() {
     let mut group = Group::default();
     play(&mut group, "group a b c, lose large_messages from b to a c, wait 10s, crash a, wait 250ms campaigning b");
-    assert!(!play(&mut group, "status b").contains("leader"), "known issue: the faulty follower leads");
+    assert!(!play(&mut group, "status b").contains("leader"), "the faulty follower leads");
+}
+
+#[test]
+fn a_follower_whose_links_drop_large_messages_wins_no_election_after_a_death_notice() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, lose large_messages from b to a c, wait 10s, kill a, wait 250ms campaigning b");
+    assert!(!play(&mut group, "status b").contains("leader"), "the faulty follower leads");
+}
+
+/// Another of the host's groups may hear of the pass.
+#[test]
+fn after_a_death_notice_a_follower_soon_looks_again_whether_its_links_have_passed() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, wait 10s, lose large_messages from b to c, kill a, wait 1ms campaigning b");
+    let is_due = |millis| move |it: &mut Replica, now| it.status().is_retry_due(now + Duration::from_millis(millis));
+    assert_eq!([0, 4].map(|millis| group.host(NodeId(1)).call(is_due(millis))), [Some(false), Some(true)]);
+}
+
+/// A node's shards would otherwise use up its turns at retrying before the pass has come.
+#[test]
+fn only_the_first_looks_for_a_pass_belong_to_the_retry_that_was_held() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, wait 10s, lose large_messages from b to c");
+    let is_held = |group: &mut Group| group.host(NodeId(1)).call(|it, now| it.status().is_retry_held(now));
+    assert_eq!(is_held(&mut group), Some(false));
+    for (steps, expected) in [("kill a, wait 1ms", true), ("wait 20ms", true), ("wait 40ms", false)] {
+        play(&mut group, &format!("{steps} campaigning b"));
+        assert_eq!(is_held(&mut group), Some(expected), "{steps}");
+    }
+}
+
+#[test]
+fn a_follower_whose_links_drop_large_messages_is_not_the_successor_of_a_leader_that_stops() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, lose large_messages from b to a c, wait 10s, retire a, hand over from a to b");
+    assert_eq!(play(&mut group, "wait 150ms, status c"), "c: leader in term 2, verified");
+}
+
+/// Only b has x, which is durable, so c cannot win.
+#[test]
+#[should_panic(expected = "known issue: the faulty follower keeps the lead")]
+fn a_follower_whose_links_drop_large_messages_leaves_the_lead_that_only_it_could_win() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, lose entries from a to c, put x at a, sync at a, lose large_messages from b to a c");
+    let status = play(&mut group, "kill a, wait 2s campaigning b c, status b");
+    assert!(!status.contains("leader"), "known issue: the faulty follower keeps the lead");
 }
 
 /// Every message takes 40 ms, and nothing stalls.
@@ -292,4 +385,31 @@ fn a_failover_over_long_links_takes_a_lease_and_three_round_trips() {
     let is_in_time = run(&mut group, 440, "b").contains("leader");
     assert!(run(&mut group, 5000, "b").contains("leader"));
     assert!(is_in_time, "known issue: the delay passes for a stall");
+}
+
+/// The links of a carry 1 MB a second, and x takes twenty leases to cross them.
+#[test]
+#[should_panic(expected = "known issue: the slow leader takes another write")]
+fn a_leader_whose_last_tail_took_twenty_leases_takes_no_second_one() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, hold entries from a to b c, hold heartbeats from a to b c");
+    play(&mut group, "put x at a, wait 1s campaigning b");
+    for step in 1..=8 {
+        play(&mut group, &format!("received {} at b, wait 400ms campaigning b", step * 400_000));
+    }
+    play(&mut group, "deliver entries from a to b c, deliver heartbeats from a to b c, wait 200ms campaigning b");
+    assert_eq!(play(&mut group, "fate x at b"), "x is durable");
+    assert!(play(&mut group, "put y at a").contains("refuses"), "known issue: the slow leader takes another write");
+}
+
+/// The entries that c lacks take over five leases to reach it.
+#[test]
+#[should_panic(expected = "known issue: the new leader waits for the follower")]
+fn a_failover_does_not_last_until_the_only_other_replica_has_caught_up() {
+    let mut group = Group::default();
+    let sync = play(&mut group, "group a b c, lose entries from a to c, put x at a, sync at a");
+    assert_eq!(sync, "the sync at a succeeds");
+    let early = play(&mut group, "hold entries from b to c, kill a, wait 1s campaigning b, get at b");
+    assert_eq!(play(&mut group, "deliver entries from b to c, wait 500ms campaigning b, get at b"), "b reads x");
+    assert_eq!(early, "b reads x", "known issue: the new leader waits for the follower");
 }

@@ -46,6 +46,14 @@ impl Group {
             ["set", "window_entries", limit] => self.config.window.entries = number(limit),
             ["set", "window_bytes", limit] => self.config.window.bytes = number(limit),
             ["set", "write_off_after", time] => self.config.write_off_after = (*time != "off").then(|| span(time)),
+            ["set", "trusts_disks", state] => {
+                self.config.trusts_disks = *state == "on";
+                for host in self.hosts.values_mut() {
+                    host.config.trusts_disks = self.config.trusts_disks;
+                    let config = host.config.clone();
+                    host.call(|replica, _| replica.configure(config));
+                }
+            }
             ["set", "tie_break", bits] => self.config.tie_break = number(bits) as u32,
             ["set", "batch_bytes", limit] => self.config.batch_bytes = number(limit),
             ["set", "in_flight_bytes", limit] => self.config.in_flight_bytes = number(limit),
@@ -94,7 +102,9 @@ impl Group {
     fn operator(&mut self, words: &[&str]) -> bool {
         let change = |change| move |replica: &mut Replica, now| replica.change(now, change);
         match words {
-            ["hand", "over", "from", host, "to", to] => self.ask(host, |replica, now| replica.hand_over(now, id(to))),
+            ["hand", "over", "from", host, "to", to] => {
+                self.ask(host, |replica, now| replica.succession().hand_over(now, id(to)))
+            }
             ["set", setting @ ("lease" | "heartbeat"), value, "at", hosts @ ..] => {
                 for id in ids(hosts) {
                     let host = self.host(id);
@@ -105,16 +115,21 @@ impl Group {
                 }
             }
             ["step_down", host] => _ = self.host(id(host)).call(Replica::step_down),
-            ["share_a_stall", host] => _ = self.host(id(host)).call(Replica::share_a_stall),
+            ["set_leaving", host] => _ = self.host(id(host)).call(|replica, _| replica.hints().set_host_leaving(true)),
+            ["share_a_stall", host] => _ = self.host(id(host)).call(|replica, now| replica.hints().share_a_stall(now)),
             ["note_link_wait", wait, "at", host] => {
                 self.host(id(host))
-                    .call(|it, now| it.note_link_wait(now, Time::ZERO + (now - Time::ZERO - span(wait))));
+                    .call(|it, now| it.hints().note_link_wait(now, Time::ZERO + (now - Time::ZERO - span(wait))));
             }
             ["note_absence", "of", member, "for", time, "at", host] => {
                 self.host(id(host))
                     .call(|it, now| it.note_absence(id(member), Time::ZERO + (now - Time::ZERO - span(time))));
             }
-            ["retire", host] => _ = self.host(id(host)).call(|replica, _| replica.retire()),
+            ["prepare", "the", "reboot", "of", member, "at", host] => {
+                let is_ready = self.host(id(host)).call(|it, now| it.prepare_reboot(now, id(member))) == Some(true);
+                self.story.push(format!("{member} {}", if is_ready { "may reboot" } else { "must wait" }));
+            }
+            ["retire", host] => _ = self.host(id(host)).call(|replica, _| replica.succession().retire()),
             ["add", member, "at", host] => self.ask(host, change(Change::Add(id(member)))),
             ["promote", member, "at", host] => self.ask(host, change(Change::Promote(id(member)))),
             ["share", "the", "vote", "of", voter, "with", member, "at", host] => {
@@ -128,18 +143,21 @@ impl Group {
                 self.host(id(host)).call(|replica, now| replica.set_floor(now, floor));
             }
             ["lag", member, "at", host] => {
-                let lag = self.replica(id(host)).lag(id(member)).expect("the host leads that member");
+                let lag = self.replica(id(host)).peers().lag(id(member)).expect("the host leads that member");
                 self.story.push(format!("{member} is known to lack {lag} of the committed entries"));
             }
             ["limit", member, "to", bytes, "at", host] => {
-                self.host(id(host)).call(|replica, _| replica.limit_in_flight(id(member), Some(number(bytes)), None));
+                self.host(id(host))
+                    .call(|replica, _| replica.catch_up().limit_in_flight(id(member), Some(number(bytes)), None));
             }
             ["unlimit", member, "at", host] => {
-                self.host(id(host)).call(|replica, _| replica.limit_in_flight(id(member), None, None));
+                self.host(id(host)).call(|replica, _| replica.catch_up().limit_in_flight(id(member), None, None));
             }
-            ["received", bytes, "at", host] => _ = self.host(id(host)).call(|it, _| it.note_received(number(bytes))),
+            ["received", bytes, "at", host] => {
+                _ = self.host(id(host)).call(|it, _| it.hints().note_received(number(bytes)))
+            }
             ["abandon", "snapshot", "from", host, "to", to] => {
-                self.host(id(host)).call(|replica, _| replica.abandon_snapshot(id(to)));
+                self.host(id(host)).call(|replica, _| replica.catch_up().abandon_snapshot(id(to)));
             }
             _ => return false,
         }
@@ -210,6 +228,12 @@ impl Group {
                 let host = group.host(id);
                 host.crash();
                 (host.disk, host.disk_incarnation) = (saved.disk, saved.disk_incarnation);
+            },
+            // Restores the running process too. Its clock is brought forward.
+            "restore_memory" => |group, id| {
+                let (saved, clock) = (group.saved[&id].clone(), group.hosts[&id].clock);
+                *group.host(id) = saved;
+                group.host(id).clock = clock;
             },
             _ => return false,
         };

@@ -29,21 +29,22 @@ pub(crate) fn status(Process { replica, .. }: &Process) -> String {
         RoleName::Candidate => "candidate",
         RoleName::Leader => "leader",
     };
-    let disk_state = match replica.disk_state().status {
-        Status::Verified(_) if replica.is_verified() => "verified",
+    let disk_state = match replica.status().disk_state().status {
+        Status::Verified(_) if replica.status().is_verified() => "verified",
         Status::Verified(_) => "superseded",
         Status::Unverified => "unverified",
         Status::Empty => "empty",
         Status::Damaged => "damaged",
     };
-    let alarm = if replica.suspects_data_loss() { ", suspects data loss" } else { "" };
-    let conflict = replica.conflicts_with().map(|id| format!(", conflicts with {}", name(id))).unwrap_or_default();
+    let alarm = if replica.status().suspects_data_loss() { ", suspects data loss" } else { "" };
+    let conflict =
+        replica.status().conflicts_with().map(|id| format!(", conflicts with {}", name(id))).unwrap_or_default();
     format!("{role} in term {}, {disk_state}{alarm}{conflict}", replica.term())
 }
 
 /// Whether the replica may shut down.
 pub(crate) fn shutdown(replica: &Replica, now: Time) -> &'static str {
-    match (replica.is_quorum_leaving(now), replica.may_stop()) {
+    match (replica.peers().is_quorum_leaving(now), replica.status().may_stop()) {
         (true, _) => "quorum leaving",
         (false, true) => "may stop",
         (false, false) => "needed",
@@ -63,7 +64,7 @@ pub(crate) fn disk(host: &Host) -> String {
 
 /// Where the host would send a client.
 pub(crate) fn redirection(host: &Host) -> String {
-    let guess = host.process.as_ref().and_then(|process| process.replica.guess(host.clock));
+    let guess = host.process.as_ref().and_then(|process| process.replica.status().guess(host.clock));
     match guess.map_or(host.get(), Err) {
         Ok(_) => "serves".to_owned(),
         Err(Refusal::NotLeader(Some(leader))) => format!("sends clients to {}", name(leader)),
@@ -94,7 +95,7 @@ pub(crate) fn membership(Process { replica, .. }: &Process) -> String {
             Standing::Suspended => " (suspended)",
             Standing::WrittenOff => " (written off)",
         };
-        format!("{}{part}{standing}", name(member.id))
+        format!("{}{part}{standing}{}", name(member.id), if member.is_trusted { " (trusted)" } else { "" })
     });
     let pending = if replica.membership() == replica.committed_meta().membership() { "" } else { ", uncommitted" };
     format!("membership {}{pending}", members.collect::<Vec<_>>().join(" "))

@@ -20,6 +20,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use edkv_wire::{ErrorReply, key_in};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -30,6 +31,7 @@ use self::outlet::{Offer, Outlet, Skips};
 use self::position::Cursor;
 pub use self::position::{BadPosition, FeedPosition};
 use crate::call::{Access, Request, Shape};
+use crate::owners::Slots;
 use crate::{Cause, Client, Error, Pending};
 
 /// The `COUNT` of an `XREAD` and of a scan.
@@ -138,17 +140,43 @@ impl Client {
 
     /// The position after every change that is durable now. A feed from there begins without snapshots.
     pub async fn feed_end(&self) -> Result<FeedPosition, Error> {
-        let mut ends = self.on_every_shard(|key| self.durable_end(key)).await?;
-        // A split just after an answer makes it unclear whose stream that was.
-        while ends.iter().any(|(owner, end)| owner.former_streams.contains(&end.stream)) {
-            ends = self.on_every_shard(|key| self.durable_end(key)).await?;
+        loop {
+            let asked =
+                Vec::from_iter(self.owners().await?.into_iter().map(|it| (it.shard, self.durable_end(it.slots))));
+            let mut ends = Vec::new();
+            for (shard, end) in asked {
+                ends.push(end.await?.map(|end| (shard, end)));
+            }
+            if let Some(cursors) = ends.into_iter().collect() {
+                return Ok(FeedPosition { cursors });
+            }
         }
-        Ok(FeedPosition { cursors: ends.into_iter().map(|(owner, end)| (owner.shard, end)).collect() })
     }
 
-    fn durable_end(&self, key: &str) -> Pending<Cursor> {
-        let request = Request::new(&[b"ED.FEED", key.as_bytes()], Shape::Any, Access::Shard);
-        self.start(request, None, |it| Cursor::from_reply(&it.value.reply))
+    /// Asks at once for the end of the stream of `slots`. `None` if no shard has exactly those.
+    fn durable_end(&self, slots: Slots) -> impl Future<Output = Result<Option<Cursor>, Error>> {
+        let (key, range) = (key_in(&slots), format!("{}-{}", slots.start(), slots.end()));
+        let ask = |args: &[&[u8]]| {
+            self.start(Request::new(args, Shape::Any, Access::Shard), None, |it| Cursor::from_reply(&it.value.reply))
+        };
+        let asked = ask(&[b"ED.FEED", key.as_bytes(), b"SLOTS", range.as_bytes()]);
+        async move {
+            let end = match asked.await {
+                // A node of 0.1.0 takes no slots, so it is asked for them afterwards.
+                Err(Error::Rejected(ErrorReply::Err(why))) if why.starts_with("wrong number of arguments") => {
+                    let end = ask(&[b"ED.FEED", key.as_bytes()]).await;
+                    if self.owner_in(&slots).await?.slots != slots {
+                        return Ok(None);
+                    }
+                    end
+                }
+                end => end,
+            };
+            match end {
+                Err(Error::Rejected(error)) if error.code() == "SPLIT" => Ok(None),
+                end => end.map(Some),
+            }
+        }
     }
 }
 

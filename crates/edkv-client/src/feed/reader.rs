@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use edkv_wire::{ErrorReply, FeedSplit, key_in};
+use edkv_wire::{ErrorReply, FeedSplit};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -148,11 +148,11 @@ impl Reader {
     /// Follows the shard once the caller has taken its snapshot, unless the shard has other slots by now.
     async fn begin_with_snapshot(&self, &Owner { shard, ref slots, .. }: &Owner) -> Result<(), Error> {
         let _permit = self.snapshots.acquire().await;
-        let (keys, cursor) = snapshot::take(&self.source, shard, &key_in(slots)).await?;
+        let taken = snapshot::take(&self.source, shard, slots).await?;
         let owner = self.source.client.owner_in(slots).await?;
-        if (owner.shard, &owner.slots) != (shard, slots) {
+        let Some((keys, cursor)) = taken.filter(|_| (owner.shard, &owner.slots) == (shard, slots)) else {
             return self.end_claim(shard).await;
-        }
+        };
         // A later feed of more shards would get older changes of the snapshot's keys from those streams.
         let is_former = |_: &u32, stream: &mut String| owner.former_streams.contains(stream);
         let mut cursors = Vec::from_iter(self.unfollowed.lock().extract_if(.., is_former).map(|it| (it.0, None)));

@@ -20,6 +20,7 @@ use super::change::{entry_fields, entry_id};
 use super::{COUNT, Cursor, Edit, ShardCopy, Source, frozen};
 use crate::call::{Access, Request, Shape};
 use crate::commands::{self, number};
+use crate::owners::Slots;
 use crate::{Answer, Client, Error, Pending, ReadCommands};
 
 /// After so many rounds, the renames are taken to outrun the reads.
@@ -27,19 +28,20 @@ const ROUNDS_BEFORE_FREEZING: u32 = 4;
 
 type Key = Vec<u8>;
 
-/// Returns the data of the shard of `key`, and the place in the feed that the data is of.
-pub(super) async fn take(source: &Source, shard: u32, key: &str) -> Result<(ShardCopy, Cursor), Error> {
-    let client = &source.client;
+/// Returns the data of the shard that has `slots`, and the place in the feed that the data is of. `None` if no shard has
+/// exactly those.
+pub(super) async fn take(source: &Source, shard: u32, slots: &Slots) -> Result<Option<(ShardCopy, Cursor)>, Error> {
+    let (client, end) = (&source.client, || source.client.durable_end(slots.clone()));
     loop {
-        let cursor = client.durable_end(key).await?;
+        let Some(cursor) = end().await? else { return Ok(None) };
         let (copy, found, copied, half_read) = Default::default();
         let mut attempt = Attempt { client, source, shard, cursor, copy, found, copied, half_read };
         match attempt.run().await {
-            Ok(true) => return Ok((attempt.copy, attempt.cursor)),
+            Ok(true) => return Ok(Some((attempt.copy, attempt.cursor))),
             Ok(false) | Err(Error::Lost(_)) => {}
             Err(Error::Rejected(error)) if error.code() == "SPLIT" => {}
             // A recovery has ended the history that the attempt's mark and stream were of.
-            Err(Error::Rejected(_)) if client.durable_end(key).await?.stream != attempt.cursor.stream => {}
+            Err(Error::Rejected(_)) if end().await?.is_none_or(|it| it.stream != attempt.cursor.stream) => {}
             Err(error) => return Err(error),
         }
     }

@@ -66,6 +66,7 @@ impl Router {
         let held_for = last_on(&queue.order.waiting, slot).inspect(|&last| queue.order.pin(slot, last));
         for mut write in writes.into_iter().rev() {
             write.request.make_plain();
+            write.id = None;
             // Whatever the write was held for is now ahead of it.
             (write.number, write.held_for) = (self.next_number(), held_for);
             let queue = &mut self.queues[from.other()];

@@ -249,7 +249,10 @@ impl Link {
             encode_request(outbox, &words[..2 + usize::from(map.is_split)]);
             self.await_reply(Awaited::Resumption, now);
         }
-        outbox.extend_from_slice(&call.request.bytes);
+        match &call.id {
+            None => outbox.extend_from_slice(&call.request.bytes),
+            Some(id) => id.wrap(call.request.key(), &call.request.bytes, outbox),
+        }
         let blocks_for = call.request.blocks_for;
         self.await_reply(Awaited::Call(call), now);
         self.quiet_since += blocks_for;

@@ -50,6 +50,7 @@ pub(crate) use self::ticks::RETRY;
 use self::weight::Weight;
 use crate::call::{Call, CallKind, Decoded};
 use crate::connection::{Greeting, parse_ids, rows};
+use crate::ids::{Ids, Verdict};
 use crate::{Cause, Error, Options, Response};
 
 /// A link takes no more calls once it has this many bytes to write.
@@ -64,6 +65,7 @@ pub(crate) struct Router {
     calls_numbered: u64,
     links: Links,
     revocations: Revocations,
+    ids: Ids,
     /// Wakes the driver.
     wakeup: Arc<Notify>,
     /// When the driver must tick. Set by every call, and cleared by a tick that finds no calls.
@@ -106,6 +108,7 @@ impl Router {
             refresh_backoffs: vec![Backoff::default(); map.shard_count()],
             links: Links::new(options.clone(), max_waiting_links, wakeup.clone()),
             revocations: Revocations::default(),
+            ids: Ids::new(&options),
             active: ActiveShards::default(),
             calls_numbered: 0,
             growth: Growth::default(),
@@ -240,7 +243,9 @@ impl Router {
         if let Some(link) = self.links.get_mut(id) {
             (link.ticket, link.deadline) = (greeting.ticket, greeting.deadline);
         }
-        self.check_ids(id, &greeting.cluster_ids)
+        self.check_ids(id, &greeting.cluster_ids)?;
+        self.ids.are_kept |= greeting.keeps_ids;
+        Ok(())
     }
 
     /// Like [`Self::identify`], for a connection that is no link.
@@ -305,8 +310,9 @@ impl Router {
             let leads = self.map.trusted_leader(due.shard()) == Some(id.node);
             while leads
                 && outbox.len() < BATCH_BYTES
-                && let Some(call) = queue.next_to_send()
+                && let Some(mut call) = queue.next_to_send()
             {
+                self.ids.give(&mut call, now);
                 link.send(call, (&mut queue.must_resume, &self.map), self.options.reply_timeout, outbox, now);
             }
             Self::release(&mut self.queues, due);
@@ -364,7 +370,7 @@ impl Router {
                 let must_redial = is_misrouted && !has_calls();
                 let is_redirected = matches!(reply, Err(ErrorReply::Moved { .. }));
                 let answered_by = reply.as_ref().ok().and_then(|it| it.receipt).map(|it| it.shard);
-                self.conclude(call, id.node, reply);
+                self.conclude(call, id.node, reply, now);
                 if answered_by.is_some_and(|shard| shard as usize >= self.map.shard_count()) {
                     self.look_for_new_shards(Some(id.node), now);
                 }
@@ -405,22 +411,36 @@ impl Router {
     }
 
     /// Completes or requeues a call that got a reply. This is the only place that decides which.
-    fn conclude(&mut self, call: Call, node: NodeId, reply: Result<Decoded, ErrorReply>) {
+    fn conclude(&mut self, call: Call, node: NodeId, reply: Result<Decoded, ErrorReply>, now: Instant) {
         let (queue, shard) = (&mut self.queues[QueueId::of(&call)], call.shard);
+        let reply = match call.id.as_ref().filter(|_| call.is_question()) {
+            None => reply,
+            Some(id) => match id.judge(shard, reply) {
+                Verdict::Applied(first) => Ok(first),
+                Verdict::AskAgain(refusal) if refusal.is_refusal() => Err(refusal),
+                Verdict::AskAgain(doubt) => return queue.requeue(call, Cause::Node(doubt)),
+                Verdict::Failed(error) => return queue.answered(call, Err(error)),
+                Verdict::Unknown => return queue.stop_asking(call),
+            },
+        };
         match reply {
             Ok(Decoded { reply: Reply::Error(error), .. }) | Err(error) if follows_writes(&call, &error) => {
                 queue.answered(call, Err(Error::Unknown { shard, cause: Cause::Node(error) }));
             }
             Ok(value) => {
-                value
-                    .receipt
-                    .filter(|it| it.shard == shard)
-                    .inspect(|receipt| self.map.saw_epoch(shard, node, receipt.epoch));
+                // A question gets its write's receipt, which may be of an earlier leader.
+                if let Some(receipt) = value.receipt.filter(|it| it.shard == shard && !call.is_question()) {
+                    self.map.saw_epoch(shard, node, receipt.epoch);
+                    self.ids.note_receipt(receipt);
+                }
                 queue.answered(call, Ok(Response { value, node: self.map.info(node).clone() }));
             }
             Err(refusal) if refusal.is_refusal() => {
                 self.map.learn_from_refusal(shard, node, &refusal);
                 queue.requeue(call, Cause::Node(refusal));
+            }
+            Err(doubt @ (ErrorReply::Timeout(_) | ErrorReply::Unknown(_))) if call.id.is_some() => {
+                queue.give_up(call, Cause::Node(doubt), now)
             }
             Err(doubt @ (ErrorReply::Timeout(_) | ErrorReply::Unknown(_))) => {
                 queue.unanswered(call, Cause::Node(doubt))

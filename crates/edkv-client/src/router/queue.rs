@@ -273,8 +273,10 @@ impl ShardQueue {
         self.unsent.push_back(call);
     }
 
-    /// Removes a call from the queue, if it is unsent.
+    /// Removes a call from the queue, if it is unsent, and is no question.
     pub(super) fn take_unsent(&mut self, number: u64) -> Option<Call> {
+        let place = self.unsent.binary_search_by_key(&number, |call| call.number).ok()?;
+        let number = Some(number).filter(|_| !self.unsent[place].is_question())?;
         remove(&mut self.unsent, number).inspect(|call| self.forget(call))
     }
 
@@ -336,9 +338,21 @@ impl ShardQueue {
 
     /// Like [`unanswered`](Self::unanswered), for a write that its node may still run until `until`. Later calls go on at
     /// once. But the caller hears only then, so that nobody who acts on the error is overwritten by this write.
-    pub(super) fn give_up(&mut self, call: Call, cause: Cause, until: Instant) {
+    ///
+    /// A write with an id becomes a [question](crate::ids) instead.
+    pub(super) fn give_up(&mut self, mut call: Call, cause: Cause, until: Instant) {
         self.fail_overtaken_by(&call);
+        if let Some(id) = &mut call.id {
+            (id.doubt, call.deadline) = (Some((cause.clone(), until)), call.deadline.min(id.asked_until()));
+            return self.requeue(call, cause);
+        }
         self.given_up.push((until, call, cause));
+        self.after_reply();
+    }
+
+    /// Handles an in-flight question that no reply will settle.
+    pub(super) fn stop_asking(&mut self, call: Call) {
+        self.fail(call, Cause::Malformed);
         self.after_reply();
     }
 
@@ -419,7 +433,11 @@ impl ShardQueue {
         bytes.saturating_mul(self.unsent.len() + self.in_flight) / self.memory_bytes
     }
 
+    /// Fails a call that was not applied. A question fails as its write would have without an id.
     fn fail(&mut self, call: Call, cause: Cause) {
+        if let Some((doubt, until)) = call.id.as_ref().and_then(|id| id.doubt.clone()) {
+            return self.given_up.push((until, call, doubt));
+        }
         let unavailable = Error::Unavailable { shard: call.shard, cause };
         self.finish(call, Err(unavailable));
     }

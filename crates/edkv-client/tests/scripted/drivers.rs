@@ -101,6 +101,10 @@ async fn make(client: &Client, scope: &Scope, call: &[&str]) -> Result<String, E
             format!("{} {}", if answer.value { "existed" } else { "absent" }, short(answer.receipt))
         }
         ["mark", key] => short(client.mark(key).await?.receipt),
+        ["zones", ref keys @ ..] => {
+            let zones = client.zones().await?;
+            Vec::from_iter(keys.iter().map(|key| zones.of(key).unwrap_or("none"))).join(" ")
+        }
         ["sync", from] => short(client.sync(receipt(from)).await?.receipt),
         ["fate", about] => fate(Some(client.fate(receipt(about)).await?.value == Fate::Durable)).to_owned(),
         ["command", name, key, argument] => command(client, name, key, argument).await?,

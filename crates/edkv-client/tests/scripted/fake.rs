@@ -283,9 +283,11 @@ impl World {
         let mut out = Writer::default();
         match asked.args[0].as_str() {
             "AUTH" | "ED.HOLD" => out.ok(),
-            "ED.SLOTS" if self.always.contains_key("ED.SLOTS") => out.raw(self.always["ED.SLOTS"].as_bytes()),
+            command @ ("ED.SLOTS" | "ED.CLIENT") if self.always.contains_key(command) => {
+                out.raw(self.always[command].as_bytes())
+            }
             // Answer as a node too old to know the command would.
-            "ED.ID" | "ED.IDS" | "ED.TICKET" | "ED.DEADLINE" | "ED.FAMILIES" | "ED.SLOTS" => {
+            "ED.ID" | "ED.IDS" | "ED.TICKET" | "ED.DEADLINE" | "ED.FAMILIES" | "ED.CLIENT" | "ED.SLOTS" => {
                 out.error("ERR unknown command")
             }
             "ED.RESUME" => {

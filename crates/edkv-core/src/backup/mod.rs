@@ -12,15 +12,46 @@
 //! afterwards. Then one node [takes a point](take_points) in every shard's log. The backup of a shard is its snapshot and
 //! its trail up to the point. No clock orders the shards.
 
+pub mod key_file;
 mod points;
 mod trail;
 
-use edkv_cluster::Placement;
+use std::collections::BTreeMap;
+
+use edkv_cluster::{ClusterId, Placement};
+use edkv_store::DecodeError;
+use edkv_wire::{Receipt, SlotMap};
+use serde::{Deserialize, Serialize};
 
 pub use self::points::{Answering, Ask, Leaders, PointsPlan, take_points};
 pub(crate) use self::trail::Trails;
 pub use self::trail::{Changes, Trail, TrailEnd, Write};
 use crate::replica::Shard;
+
+/// The header of a backup: which cluster, shard and moment it is from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The cluster's id.
+    pub cluster_id: ClusterId,
+    /// The cluster's number of shards, which determines the keys that belong to this shard.
+    pub shards: u32,
+    /// The shard, and the last log entry that the keys reflect.
+    pub as_of: Receipt,
+    /// When writing began.
+    pub unix_ms: u64,
+}
+
+/// The keys in a backup's `chunk`, as a chunk for each shard that has any of them by `slots`. Every key that is restored
+/// comes this way, into a new cluster or into a recovered shard.
+pub fn divide(chunk: &[u8], slots: &SlotMap) -> Result<BTreeMap<u32, Vec<u8>>, DecodeError> {
+    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+    for (key, record) in edkv_store::split_chunk(chunk)? {
+        by_shard.entry(slots.shard_of_key(key)).or_default().extend_from_slice(record);
+    }
+    Ok(by_shard)
+}
 
 /// Whether `replica` has made exactly the children that `placement` gives it in its present history. Ask before an
 /// export, under the same hold of the lock.

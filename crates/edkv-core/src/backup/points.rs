@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::rebalance::Host;
 use crate::replica::{DurabilityQuery, DurabilityResult, Shard, Wait};
+use crate::standby::Proof;
 
 /// When a hold ends by itself, if its release has not come. Far leaders get longer, up to a lease.
 const HOLD_LIMIT: Duration = Duration::from_millis(100);
@@ -107,7 +108,8 @@ impl Answering {
                     let has_held = host.with_shard(point.shard, |shard| shard.release_commits(host.now(), point));
                     has_held == Some(true) || mutant::on("backup-outlasts-its-hold")
                 });
-                let waiting = points.into_iter().map(|point| (point, Wait::new(DurabilityQuery::Sync(Some(point)))));
+                let wait = |point| Wait::with_proof(DurabilityQuery::Sync(Some(point)), Proof::Region);
+                let waiting = points.into_iter().map(|point| (point, wait(point)));
                 Self { reply: Vec::new(), waiting: waiting.collect(), until: host.now().time + patience }
             }
         }

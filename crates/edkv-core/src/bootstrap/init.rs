@@ -115,6 +115,14 @@ impl Init {
         self
     }
 
+    /// Makes the new cluster a [standby](crate::standby), from its first command on.
+    pub fn into_standby(mut self) -> Self {
+        edkv_cluster::role::begin_as_standby(Arc::make_mut(&mut self.placement));
+        self.claim.file = checksum(&self.placement);
+        let needed = self.placement.settings.version();
+        self.within(Versions::since(needed))
+    }
+
     /// Gives the first replicas one order of keys. `secret` must not follow from the entropy, which the cluster's id reveals.
     pub fn with_hash_seed(mut self, secret: u64) -> Self {
         self.hash_seed = Some(secret);

@@ -9,6 +9,7 @@ use edkv_store::DecodeError;
 use serde_bytes::ByteBuf;
 
 use super::Request;
+use crate::backup::divide;
 
 /// Turns a backup's chunks into requests. Each of the backup's files is a [`KeyStream`], and streams may be sent in
 /// parallel.
@@ -48,14 +49,10 @@ impl KeyStream<'_> {
     /// The requests that send the keys in `chunk` to every replica of their shards.
     pub fn split(&mut self, chunk: &[u8]) -> Result<Vec<(String, Request)>, DecodeError> {
         let Resharder { placement, sent: totals } = self.resharder;
-        let mut by_shard = BTreeMap::<u32, ByteBuf>::new();
-        for (key, record) in edkv_store::split_chunk(chunk)? {
-            by_shard.entry(placement.slots.shard_of_key(key)).or_default().extend_from_slice(record);
-        }
         let mut by_node = BTreeMap::<&str, Vec<_>>::new();
-        for (shard, keys) in by_shard {
+        for (shard, keys) in divide(chunk, &placement.slots)? {
             for node in placement.replicas(shard) {
-                by_node.entry(&node.id).or_default().push((shard, keys.clone()));
+                by_node.entry(&node.id).or_default().push((shard, ByteBuf::from(keys.clone())));
             }
         }
         let request = |(node, chunks)| {

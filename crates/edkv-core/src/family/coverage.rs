@@ -2,13 +2,10 @@
 //!
 //! The shard, the epoch and the index stay a true place, and the family and its number of cuts are folded into the
 //! history. So a program that compares only receipts of one history and shard compares only those that cover the same.
-//!
-//! Our clients of `8d601802` take a second history for a recovery. They get the family in the index's high bits instead.
 
-use ed_raft::{HistoryId, Index, Term};
-use edkv_wire::{Receipt, SLOTS, Split};
+use edkv_wire::{Receipt, SLOTS};
 
-use super::tally::own_cuts;
+use super::tally::{cuts_before, place_of};
 use super::{Counts, Family};
 use crate::replica::Shard;
 
@@ -23,10 +20,10 @@ const SPREAD: u64 = 0xbf58_476d_1ce4_e5b9;
 const GATHER: u64 = 0x96de_1b17_3f11_9089;
 const _: () = assert!(SPREAD.wrapping_mul(GATHER) == 1);
 
-/// An index that holds a tag has this bit. Below come the tag, and so many bits of the true index.
+/// The name that earlier builds gave to the family of every shard.
+const EVERY_SHARD: u64 = 3 * SLOTS as u64;
+/// Earlier builds could put a tag into a receipt's index, which then was at least this.
 const TAGGED_INDEX: u64 = 1 << 62;
-const INDEX_BITS: u32 = 41;
-const CUT_BITS_IN_INDEX: u32 = 14;
 
 /// A family, and how many of its cuts are behind a receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,86 +35,61 @@ pub struct Coverage {
     pub(super) has_crossed: bool,
     /// Whether the receipt is a data command's. It then stands for no write of another shard, until a sync starts from it.
     pub(super) is_of_command: bool,
-    is_in_index: bool,
 }
 
 impl Coverage {
     pub(super) fn new(family: Family, cuts: u64) -> Self {
-        Self { family, cuts: 0, has_crossed: false, is_of_command: false, is_in_index: false }.with_cuts(cuts)
+        Self { family, cuts: 0, has_crossed: false, is_of_command: false }.with_cuts(cuts)
     }
 
     pub(super) fn with_cuts(self, cuts: u64) -> Self {
-        Self { cuts: cuts % (1 << self.cut_bits()), ..self }
+        Self { cuts: cuts % (1 << CUT_BITS), ..self }
     }
 
-    /// The coverage of a mark that `shard` gives now. If `counts` are out of date, a sync from the mark fails.
-    pub fn of_mark(shard: &Shard, family: Family, counts: &Counts) -> Self {
-        Self::new(family, counts.total_with(shard.number(), own_cuts(shard, family)))
+    /// The coverage of a mark at `place`. `shard` has given that, unless it has left the node since. If `counts` are out of
+    /// date, a sync from the mark fails.
+    pub fn of_mark(place: Receipt, shard: Option<&Shard>, family: Family, counts: &Counts) -> Self {
+        Self::new(family, counts.total_with(place.shard, shard.map_or(0, |it| cuts_before(it, place.epoch))))
     }
 
-    /// The same, for the receipt of a data command that `shard` is about to run.
-    pub fn of_command(shard: &Shard, family: Family, counts: &Counts) -> Self {
-        Self { is_of_command: true, ..Self::of_mark(shard, family, counts) }
+    /// The same coverage, for the receipt of a data command.
+    #[must_use]
+    pub fn for_command(self) -> Self {
+        Self { is_of_command: true, ..self }
     }
 
-    /// The same coverage, in a form that the client accepts.
-    pub fn for_client(self, takes_any_history: bool) -> Self {
-        Self { is_in_index: self.is_in_index || !takes_any_history, ..self }.with_cuts(self.cuts)
-    }
-
-    /// The receipt that is at `place`, and has this coverage. `splits` are those of the shard that gives it.
-    pub fn at(self, place: Receipt, splits: &[Split]) -> Receipt {
-        let tag = |name: u64, bits: u32| (name << 1 | u64::from(self.has_crossed)) << bits | self.cuts;
-        let rank = || families(splits, place.history, Some(self.family).filter(|it| matches!(it, Family::Kin(_))));
-        if self.is_in_index
-            && let Some(rank) = rank().position(|it| it == Some(self.family))
-            && let tag = tag(rank as u64, CUT_BITS_IN_INDEX)
-            && tag < TAGGED_INDEX >> INDEX_BITS
-            && place.index >> INDEX_BITS == 0
-        {
-            return match self.family {
-                Family::Halves(split, _) if self.cuts == 0 => split,
-                _ => Receipt { index: TAGGED_INDEX | tag << INDEX_BITS | place.index, ..place },
-            };
-        }
-        let tag = tag(name_of(self.family), CUT_BITS) | if self.is_of_command { OF_COMMAND } else { 0 };
+    /// The receipt that is at `place`, and has this coverage.
+    pub fn at(self, place: Receipt) -> Receipt {
+        let tag = (name_of(self.family) << 1 | u64::from(self.has_crossed)) << CUT_BITS | self.cuts;
+        let tag = tag | if self.is_of_command { OF_COMMAND } else { 0 };
         Receipt { history: place.history.wrapping_add(tag.wrapping_mul(SPREAD)), ..place }
     }
 
-    /// Undoes [`Self::at`], if `receipt` is of the history of `shard`, and names one of its families.
+    /// Undoes [`Self::at`], if `receipt` is of the history of `shard`, and names one of its families, of which `kin` is one.
     pub(super) fn read(
         receipt: Receipt,
         shard: &Shard,
         kin: impl FnOnce() -> Option<Family>,
     ) -> Option<(Receipt, Self)> {
-        let history = shard.replica().committed_meta().history()?.0;
-        let (place, tag, form) = if history != receipt.history {
-            let tag = tag_of(receipt, history);
-            let is_named = |&it: &Family| name_of(it) == (tag & !OF_COMMAND) >> (CUT_BITS + 1);
-            let family = families(shard.splits(), history, kin()).flatten().find(is_named)?;
-            (Receipt { history, ..receipt }, tag, Self { is_of_command: tag & OF_COMMAND != 0, ..Self::new(family, 0) })
-        } else {
-            let tag = receipt.index.checked_sub(TAGGED_INDEX)? >> INDEX_BITS;
-            // A rank means the same only to the shard that gave it, and to the shards that have come from that since.
-            let is_heir = |split: &Split| split.parent == receipt.shard && split.epoch >= receipt.epoch;
-            (receipt.shard == shard.number() || shard.splits().iter().any(is_heir)).then_some(())?;
-            let family = families(shard.splits(), history, kin()).nth((tag >> (CUT_BITS_IN_INDEX + 1)) as usize)??;
-            (
-                Receipt { index: receipt.index % (1 << INDEX_BITS), ..receipt },
-                tag,
-                Self::new(family, 0).for_client(false),
-            )
-        };
-        Some((place, Self { has_crossed: tag >> form.cut_bits() & 1 == 1, ..form.with_cuts(tag) }))
+        let history = shard.receipt_history()?;
+        let tag = Some(tag_of(receipt, history)).filter(|&tag| tag != 0)?;
+        let halves = shard.splits().iter().map(|split| Family::Halves(place_of(split, history), split.child));
+        let family = kin().into_iter().chain(halves).find(|&it| name_of(it) == name_in(tag))?;
+        let (has_crossed, is_of_command) = (tag >> CUT_BITS & 1 == 1, tag & OF_COMMAND != 0);
+        Some((Receipt { history, ..receipt }, Self { has_crossed, is_of_command, ..Self::new(family, tag) }))
+    }
+
+    /// Whether `receipt` is in a form that only earlier builds could sync from. An application may have saved it.
+    pub fn is_retired(receipt: Receipt, shard: &Shard) -> bool {
+        shard.receipt_history().is_some_and(|history| match tag_of(receipt, history) {
+            0 => receipt.index >= TAGGED_INDEX,
+            tag => name_in(tag) == EVERY_SHARD,
+        })
     }
 
     /// The place of `receipt` if it is a data command's in `history`, and otherwise `receipt` itself.
     pub fn place_of_command(receipt: Receipt, history: u64) -> Receipt {
         if tag_of(receipt, history) / OF_COMMAND == 1 { Receipt { history, ..receipt } } else { receipt }
-    }
-
-    fn cut_bits(self) -> u32 {
-        if self.is_in_index { CUT_BITS_IN_INDEX } else { CUT_BITS }
     }
 }
 
@@ -125,10 +97,8 @@ fn tag_of(receipt: Receipt, history: u64) -> u64 {
     receipt.history.wrapping_sub(history).wrapping_mul(GATHER)
 }
 
-/// The families of a shard that has had `splits`. A later split changes no family's rank in the list.
-fn families(splits: &[Split], history: u64, kin: Option<Family>) -> impl Iterator<Item = Option<Family>> {
-    let halves = splits.iter().map(move |split| Some(Family::Halves(place_of(split, history), split.child)));
-    [kin, Some(Family::Cluster)].into_iter().chain(halves)
+fn name_in(tag: u64) -> u64 {
+    (tag & !OF_COMMAND) >> (CUT_BITS + 1)
 }
 
 fn name_of(family: Family) -> u64 {
@@ -136,16 +106,6 @@ fn name_of(family: Family) -> u64 {
         Family::Issuer(_) => (0, 0),
         Family::Halves(_, child) => (1, child),
         Family::Kin(founder) => (2, founder),
-        Family::Cluster => (3, 0),
     };
     kind * u64::from(SLOTS) + u64::from(shard)
-}
-
-/// The place of `split` in the parent's log.
-pub(super) fn place_of(split: &Split, history: u64) -> Receipt {
-    Receipt { history, shard: split.parent, epoch: split.epoch, index: split.index }
-}
-
-pub(super) fn for_protocol(Receipt { history, epoch, index, .. }: Receipt) -> ed_raft::Receipt {
-    ed_raft::Receipt { history: HistoryId(history), epoch: Term(epoch), index: Index(index) }
 }

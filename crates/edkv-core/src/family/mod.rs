@@ -1,17 +1,21 @@
 //! Which slots a receipt covers, and how a sync learns that none of them has lost a write.
 //!
 //! A receipt is always a place in the log of the shard that gave it, and covers the slots that the shard had then. Once
-//! those are spread over several shards, a sync must cover a [`Family`]. So must a sync from a mark whose key may stand
-//! for more than its present shard.
+//! those are spread over several shards, a sync must cover a [`Family`]. So must a sync from a new receipt of a shard that
+//! has relatives, since its client may take one key to stand for them all.
 //!
 //! Each member of a family has its own epochs, and a receipt has no room for them all. It holds the family's *number of
 //! cuts* instead ([`Coverage`]). No member's number ever falls. So a sync that finds the same sum has found no new cut
 //! in any member. The sum comes from a *census*, in which each member passes a barrier and gives its [`Tally`]. All the
 //! syncs of one node share their censuses ([`Censuses`]), which one [`CensusTaker`] takes.
+//!
+//! A new receipt waits for no census. It holds the numbers that its node has last heard, and the node asks a member again
+//! whenever that has a new leader. A sum that is out of date can only make a sync report a cut from before the receipt.
 
 mod censuses;
 mod coverage;
 mod query;
+mod relatives;
 mod taker;
 mod tally;
 
@@ -33,8 +37,6 @@ pub enum Family {
     Halves(Receipt, u32),
     /// Every shard that has come from this one of the cluster's first shards.
     Kin(u32),
-    /// Every shard.
-    Cluster,
 }
 
 impl Family {
@@ -42,11 +44,6 @@ impl Family {
     pub fn kin_of(placement: &Placement, shard: u32) -> Option<Self> {
         let founder = placement.lineage(shard).last()?;
         (founder != shard || placement.children_of(shard).next().is_some()).then_some(Self::Kin(founder))
-    }
-
-    /// Whether the family counts from places in a log, which a recovery disowns.
-    fn is_of_one_history(self) -> bool {
-        matches!(self, Self::Issuer(_) | Self::Halves(..))
     }
 
     /// The members that a census asks first, each with the place from which it counts. Their tallies name any others.
@@ -58,7 +55,6 @@ impl Family {
             Self::Kin(founder) => {
                 shards.filter(|&it| placement.lineage(it).last() == Some(founder)).map(Tally::from_birth).collect()
             }
-            Self::Cluster => shards.map(Tally::from_birth).collect(),
         }
     }
 }

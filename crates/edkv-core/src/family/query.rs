@@ -5,8 +5,7 @@
 use ed_raft::Fate;
 use edkv_wire::{Loss, Receipt, Split};
 
-use super::coverage::{for_protocol, place_of};
-use super::tally::{ends_with_split, own_cuts};
+use super::tally::{ends_with_split, own_cuts, place_of};
 use super::{Census, Coverage, Family};
 use crate::replica::{DurabilityQuery, DurabilityResult, Shard};
 
@@ -16,7 +15,6 @@ pub struct Query {
     /// What to [ask](Shard::ask) the shard. Its receipt is only a place.
     pub for_shard: DurabilityQuery,
     coverage: Option<Coverage>,
-    takes_any_history: bool,
 }
 
 /// How a query goes on.
@@ -51,32 +49,17 @@ struct FamilySync {
     reached: (Receipt, u64),
     /// The receipt's place, if that is in another member's log.
     unproven: Option<Receipt>,
-    /// See [`surplus`].
-    surplus: u64,
-    /// The splits of the key's shard.
-    splits: Vec<Split>,
 }
 
 impl Query {
-    /// Reads the receipt of `query`. `kin` gives the [`Family::Kin`] of `shard`, and `of_mark` the family that a new mark
-    /// would cover, as a sync without a receipt does. `takes_any_history` is for [`Coverage::for_client`].
-    pub fn new(
-        query: DurabilityQuery,
-        shard: &Shard,
-        kin: impl FnOnce() -> Option<Family>,
-        of_mark: impl FnOnce() -> Option<Family>,
-        takes_any_history: bool,
-    ) -> Self {
-        let read = |receipt| Coverage::read(receipt, shard, kin).map_or((receipt, None), |(at, it)| (at, Some(it)));
+    /// Reads the receipt of `query`. `kin` gives the [`Family::Kin`] of `shard`, which a sync without a receipt covers.
+    pub fn new(query: DurabilityQuery, shard: &Shard, kin: impl Fn() -> Option<Family>) -> Self {
+        let read = |receipt| Coverage::read(receipt, shard, &kin).map_or((receipt, None), |(at, it)| (at, Some(it)));
         let (for_shard, coverage) = match query {
-            DurabilityQuery::Sync(None) => (query, of_mark().map(|family| Coverage::new(family, 0))),
+            DurabilityQuery::Sync(None) => (query, kin().map(|family| Coverage::new(family, 0))),
             DurabilityQuery::Sync(Some(receipt)) => {
                 let (place, coverage) = read(receipt);
-                // The mark's key may have turned out to be whole since.
-                let is_too_wide = |it: &Coverage| {
-                    it.family == Family::Cluster && place.shard == shard.number() && of_mark().is_none()
-                };
-                (DurabilityQuery::Sync(Some(place)), coverage.filter(|it| !is_too_wide(it)))
+                (DurabilityQuery::Sync(Some(place)), coverage)
             }
             DurabilityQuery::Fate(receipt) => {
                 let (place, coverage) = read(receipt);
@@ -87,7 +70,7 @@ impl Query {
                 (DurabilityQuery::Durable(place), coverage)
             }
         };
-        Self { for_shard, coverage, takes_any_history }
+        Self { for_shard, coverage }
     }
 
     /// Goes on from `result`, which [`Shard::ask`] has given under this hold of the lock.
@@ -96,7 +79,7 @@ impl Query {
             DurabilityQuery::Sync(from) => self.judge_sync(shard, from, result),
             DurabilityQuery::Fate(place) => self.judge_fate(shard, place, result),
             DurabilityQuery::Durable(place) => match result {
-                DurabilityResult::Lost(loss) => self.lost(shard, place.shard, loss),
+                DurabilityResult::Lost(loss) => self.lost(place.shard, loss),
                 _ => Step::Done(result),
             },
         }
@@ -105,8 +88,8 @@ impl Query {
     fn judge_fate(self, shard: &Shard, place: Receipt, result: DurabilityResult) -> Step {
         match (next_split(shard, place), result) {
             (None, _) if place.shard != shard.number() => Step::Done(DurabilityResult::NeverIssued),
-            (Some(split), _) if surplus(place, split) > 0 => Step::Done(DurabilityResult::NeverIssued),
-            (_, DurabilityResult::Lost(loss)) => self.lost(shard, place.shard, loss),
+            (Some(split), _) if is_beyond(place, split) => Step::Done(DurabilityResult::NeverIssued),
+            (_, DurabilityResult::Lost(loss)) => self.lost(place.shard, loss),
             // The receipt does not say which half has its key, and a recovery of either may have erased that.
             (Some(split), DurabilityResult::Durable(_)) => {
                 Step::Count(Judging { family: halves(split, place), question: Question::Owned(result) })
@@ -119,13 +102,13 @@ impl Query {
         let crossed = from.and_then(|from| Some((from, next_split(shard, from)?)));
         let unproven = from.filter(|from| from.shard != shard.number() && crossed.is_none());
         let implied = crossed.map(|(from, split)| Coverage::new(halves(split, from), 0));
-        let Some(known) = self.coverage.or(implied).filter(|it| !it.is_of_command || unproven.is_none()) else {
+        let Some(mut known) = self.coverage.or(implied).filter(|it| !it.is_of_command || unproven.is_none()) else {
             return Step::Done(if unproven.is_some() { DurabilityResult::NeverIssued } else { result });
         };
-        let (meta, surplus) = (shard.replica().committed_meta(), crossed.map_or(0, |(from, by)| surplus(from, by)));
-        let is_open =
-            |from: Receipt| meta.fate(for_protocol(Receipt { index: from.index - surplus, ..from })) == Fate::Open;
-        let Some(end) = meta.receipt().filter(|_| unproven.is_some() || !from.is_some_and(is_open)) else {
+        let meta = shard.replica().committed_meta();
+        let is_forged = crossed.is_some_and(|(from, split)| is_beyond(from, split))
+            || (unproven.is_none() && from.is_some_and(|from| meta.fate(shard.for_protocol(from)) == Fate::Open));
+        let Some(end) = meta.receipt().filter(|_| !is_forged) else {
             return Step::Done(DurabilityResult::NeverIssued);
         };
         // `LOST` names an epoch of the receipt's own shard, which has had all of the receipt's slots.
@@ -135,22 +118,18 @@ impl Query {
             && crossed.is_none_or(|(_, split)| loss.epoch < split.epoch)
             && !ends_with_split(shard, loss.epoch)
         {
-            return self.lost(shard, issuer_of(shard, loss.resume.epoch), loss);
+            return self.lost(issuer_of(shard, loss.resume.epoch), loss);
         }
-        let end = Receipt { history: end.history.0, shard: shard.number(), epoch: end.epoch.0, index: end.index.0 };
-        let mut known = known.for_client(self.takes_any_history);
+        let end = shard.remote().confirmed_part(shard.for_client(end));
         (known.has_crossed, known.is_of_command) = (known.has_crossed || crossed.is_some(), false);
-        let (reached, splits) = ((end, own_cuts(shard, known.family)), shard.splits().to_vec());
-        let sync = FamilySync { known, reached, unproven, surplus, splits };
+        let sync = FamilySync { known, reached: (end, own_cuts(shard, known.family)), unproven };
         Step::Count(Judging { family: known.family, question: Question::Cuts(sync) })
     }
 
     /// Reports a cut in the log of `issuer`. The receipt to resume from covers the same slots, and skips that one cut.
-    fn lost(self, shard: &Shard, issuer: u32, loss: Loss) -> Step {
+    fn lost(self, issuer: u32, loss: Loss) -> Step {
         let place = Receipt { shard: issuer, ..loss.resume };
-        let resume = self
-            .coverage
-            .map_or(place, |it| it.with_cuts(it.cuts + 1).for_client(self.takes_any_history).at(place, shard.splits()));
+        let resume = self.coverage.map_or(place, |it| it.with_cuts(it.cuts + 1).at(place));
         Step::Done(DurabilityResult::Lost(Loss { resume, ..loss }))
     }
 }
@@ -159,16 +138,15 @@ impl Judging {
     /// Goes on from the census of [`Self::family`].
     pub fn judge(&self, census: &Census) -> Step {
         let Census::Counted(counts) = census else { return Step::Done(DurabilityResult::NeverIssued) };
-        let &FamilySync { known, reached: (end, own_cuts), unproven, surplus, ref splits } = match self.question {
+        let &FamilySync { known, reached: (end, own_cuts), unproven } = match self.question {
             Question::Owned(result) => return Step::Done(result),
             Question::Cuts(ref sync) => sync,
         };
         let found = known.with_cuts(counts.total_with(end.shard, own_cuts));
-        let (next, may_be_cut) = (found.at(end, splits), found != known || counts.is_partial);
+        let next = found.at(end);
         let synced = DurabilityResult::Durable(next);
         match unproven {
-            _ if surplus > found.cuts => Step::Done(DurabilityResult::NeverIssued),
-            _ if may_be_cut && !mutant::on("sync-past-a-relatives-cut") => {
+            _ if found != known && !mutant::on("sync-past-a-relatives-cut") => {
                 Step::Done(DurabilityResult::Lost(Loss { epoch: 0, last_index: 0, resume: next }))
             }
             Some(place) => Step::Count(Self { family: Family::Issuer(place), question: Question::Owned(synced) }),
@@ -191,31 +169,7 @@ fn halves(split: &Split, earlier: Receipt) -> Family {
     Family::Halves(place_of(split, earlier.history), split.child)
 }
 
-/// How far `place` is beyond the split that ended its epoch. Syncs of `8d601802` returned such receipts, with the number
-/// of cuts to skip as the surplus. They look older than receipts that skip fewer cuts, so a sync from one skips none.
-fn surplus(place: Receipt, split: &Split) -> u64 {
-    if place.epoch == split.epoch { place.index.saturating_sub(split.index) } else { 0 }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::family::Counts;
-
-    /// Whether a sync succeeds after a census that has found no cut.
-    fn is_confirmed(is_partial: bool) -> bool {
-        let (family, end) = (Family::Kin(0), Receipt { history: 1, shard: 0, epoch: 2, index: 3 });
-        let known = Coverage::new(family, 0);
-        let sync = FamilySync { known, reached: (end, 0), unproven: None, surplus: 0, splits: Vec::new() };
-        let mut counts = Counts::default();
-        counts.is_partial = is_partial;
-        let judging = Judging { family, question: Question::Cuts(sync) };
-        matches!(judging.judge(&Census::Counted(counts)), Step::Done(DurabilityResult::Durable(_)))
-    }
-
-    #[test]
-    fn a_mark_covers_a_relative_whose_leader_cannot_count() {
-        assert!(is_confirmed(false));
-        assert!(!is_confirmed(true), "the relative passes for uncut");
-    }
+/// Whether `place` is after the split that ended its epoch, where the log has no entry.
+fn is_beyond(place: Receipt, split: &Split) -> bool {
+    place.epoch == split.epoch && place.index > split.index
 }

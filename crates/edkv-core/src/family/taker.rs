@@ -1,4 +1,4 @@
-//! Takes a node's censuses, and gives other nodes the tallies for theirs.
+//! Takes a node's censuses, keeps its counts for new receipts up to date, and gives other nodes the tallies for theirs.
 //!
 //! Two leaders need not reach each other. But a leader that serves reaches its followers. So if a leader does not answer,
 //! its shard's other replicas are asked in turn, and pass the question on.
@@ -10,11 +10,12 @@ use ed_raft::{NodeId, Time};
 use edkv_wire::Receipt;
 
 use super::censuses::Audience;
-use super::tally::foothold;
+use super::relatives::Relatives;
 use super::{Census, Censuses, Counts, Family, Tally};
 use crate::errand::{Answer, Errand, Letter, TIMEOUT};
 use crate::rebalance::Host;
 use crate::replica::{DurabilityQuery, Wait};
+use crate::standby::Proof;
 
 /// How often an inquiry looks at a barrier of this node's.
 const BARRIER_POLL: Duration = Duration::from_millis(1);
@@ -30,6 +31,9 @@ pub struct CensusTaker {
     /// By the number of their letters. It is random, so that an answer to an earlier process fits none of them.
     inquiries: BTreeMap<u64, Inquiry>,
     letters: Vec<(NodeId, Letter)>,
+    relatives: Relatives,
+    /// By shard, the inquiry that is under way for new receipts.
+    recounts: BTreeMap<u32, u64>,
 }
 
 /// One census.
@@ -45,8 +49,6 @@ struct Round {
 /// The getting of one shard's tally.
 struct Inquiry {
     since: Receipt,
-    /// The shard's cuts before `since`, if that is a [`foothold`].
-    earlier_cuts: Option<u64>,
     asker: Asker,
     /// The barrier, if this node leads the shard.
     wait: Wait,
@@ -62,6 +64,8 @@ struct Inquiry {
 #[derive(Clone, Copy)]
 enum Asker {
     Census(Family),
+    /// The counts for new receipts.
+    Recount(Family),
     /// Another node, and the number of its letter.
     Peer(NodeId, u64),
 }
@@ -80,11 +84,12 @@ impl CensusTaker {
         }
     }
 
-    /// Returns the letters to send, and when to call again.
+    /// Returns the letters to send, and when to call again. Also call after each change of the placement or of a leader.
     pub fn poll(&mut self, host: &impl Host, censuses: &Censuses) -> (Vec<(NodeId, Letter)>, Time) {
         let now = host.now().time;
+        self.relatives.take_news(host).into_iter().for_each(|(shard, kin)| self.recount(host, kin, shard));
         loop {
-            for (family, audience) in censuses.begin(now, |family| self.rounds.contains_key(&family)) {
+            for (family, audience) in censuses.begin(|family| self.rounds.contains_key(&family)) {
                 let (members, open, counts) = Default::default();
                 self.rounds.insert(family, Round { audience, members, open, counts, ends_at: now + TIMEOUT });
                 self.ask_members(host, family, family.first_members(&host.placement()));
@@ -111,50 +116,40 @@ impl CensusTaker {
         }
     }
 
+    /// An answer that is under way may be the last leader's, so the new inquiry replaces the old.
+    fn recount(&mut self, host: &impl Host, kin: Family, shard: u32) {
+        let (number, ends_at) = (host.entropy(), host.now().time + TIMEOUT);
+        self.recounts.insert(shard, number).and_then(|old| self.inquiries.remove(&old));
+        self.inquiries.insert(number, Inquiry::new(Tally::from_birth(shard), Asker::Recount(kin), ends_at));
+    }
+
     fn conclude(&mut self, host: &impl Host, censuses: &Censuses, number: u64, answer: Answer) {
-        let Some(Inquiry { since, earlier_cuts, asker, ends_at, .. }) = self.inquiries.remove(&number) else { return };
-        let family = match asker {
-            Asker::Peer(node, number) => return self.letters.push((node, Letter::Answer(number, answer))),
-            Asker::Census(family) => family,
-        };
-        let is_uncounted = matches!(answer, Answer::Tally(Tally::Unknown));
-        if is_uncounted
-            && since == Tally::from_birth(since.shard)
-            && let Some(((place, cuts), round)) = foothold(host, since.shard).zip(self.rounds.get_mut(&family))
-        {
-            let next = host.entropy();
-            round.open.remove(&number);
-            round.open.insert(next);
-            self.inquiries.insert(next, Inquiry { earlier_cuts: Some(cuts), ..Inquiry::new(place, asker, ends_at) });
-            return;
-        }
-        let (cuts, children) = match answer {
-            Answer::Tally(Tally::Counted(cuts, children)) => match earlier_cuts {
-                Some(earlier) => {
-                    (earlier.wrapping_add(cuts), children.iter().map(|it| Tally::from_birth(it.shard)).collect())
-                }
-                None => (cuts, children),
-            },
-            Answer::Tally(Tally::Unknown) if family.is_of_one_history() => {
-                return self
-                    .end_round(family)
-                    .into_iter()
-                    .for_each(|it| censuses.end(family, it.audience, Census::Disowned));
+        let Some(Inquiry { since, asker, .. }) = self.inquiries.remove(&number) else { return };
+        let (family, cuts, children) = match (asker, answer) {
+            (Asker::Peer(node, number), answer) => return self.letters.push((node, Letter::Answer(number, answer))),
+            (Asker::Recount(kin), answer) => {
+                self.recounts.remove(&since.shard);
+                return match answer {
+                    Answer::Tally(Tally::Counted(cuts, _)) => censuses.note(kin, since.shard, cuts),
+                    _ if self.relatives.has(since.shard) => self.recount(host, kin, since.shard),
+                    _ => {}
+                };
             }
-            // A leader of `8d601802` has passed its barrier, but cannot count from a shard's birth.
-            Answer::Tally(Tally::Unknown) => (0, Vec::new()),
-            Answer::Page(..) | Answer::Failed => return drop(self.end_round(family)),
+            (Asker::Census(family), Answer::Tally(Tally::Counted(cuts, children))) => (family, cuts, children),
+            (Asker::Census(family), Answer::Tally(Tally::Unknown)) => {
+                return self.end_round(family).into_iter().for_each(|it| it.audience.end(Census::Disowned));
+            }
+            (Asker::Census(family), _) => return drop(self.end_round(family)),
         };
         censuses.note(family, since.shard, cuts);
         self.ask_members(host, family, children);
         let Some(round) = self.rounds.get_mut(&family) else { return };
         round.counts.set(since.shard, cuts);
-        round.counts.is_partial |= is_uncounted;
         round.open.remove(&number);
         if round.open.is_empty()
             && let Some(round) = self.end_round(family)
         {
-            censuses.end(family, round.audience, Census::Counted(round.counts));
+            round.audience.end(Census::Counted(round.counts));
         }
     }
 
@@ -167,19 +162,11 @@ impl CensusTaker {
 
 impl Inquiry {
     fn new(since: Receipt, asker: Asker, ends_at: Time) -> Self {
-        let (wait, ask_next_at, look_at) = (Wait::new(DurabilityQuery::Sync(None)), Time::ZERO, Time::ZERO);
-        Self {
-            since,
-            earlier_cuts: None,
-            asker,
-            wait,
-            leader: None,
-            letters_sent: 0,
-            ask_next_at,
-            look_at,
-            ends_at,
-            answer: None,
-        }
+        // New receipts confirm nothing.
+        let proof = if matches!(asker, Asker::Recount(_)) { Proof::Region } else { Proof::Reign };
+        let (wait, ask_next_at, look_at) =
+            (Wait::with_proof(DurabilityQuery::Sync(None), proof), Time::ZERO, Time::ZERO);
+        Self { since, asker, wait, leader: None, letters_sent: 0, ask_next_at, look_at, ends_at, answer: None }
     }
 
     /// Returns the answer, once there is one.
@@ -201,7 +188,7 @@ impl Inquiry {
         };
         self.look_at = now.time + LEADER_POLL;
         let next = match self.asker {
-            Asker::Census(_) => self.next_to_ask(host, followed, now.time),
+            Asker::Census(_) | Asker::Recount(_) => self.next_to_ask(host, followed, now.time),
             // Each replica follows the leader of a later term than that in which it has led, so no letter goes round.
             Asker::Peer(..) if followed.is_some() => followed.filter(|&it| self.leader.replace(it) != Some(it)),
             Asker::Peer(..) => return Some(Answer::Failed),

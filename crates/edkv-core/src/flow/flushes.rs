@@ -1,7 +1,7 @@
 //! When a replication thread gives its records to the log.
 //!
 //! A flush costs as much processor time as a few hundred puts. So a busy node whose records nobody waits for, here or at
-//! their leaders, gathers them for a few [beats](super::beat). See journal/955-what-a-flush-costs.md.
+//! their leaders, gathers them for a few [beats](super::Beat). See journal/955-what-a-flush-costs.md.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ pub enum Haste {
 
 /// The times of one replication thread's flushes.
 #[derive(Debug, Default)]
-pub struct Flushes {
+pub(super) struct Flushes {
     awaited_here_until: Time,
     /// Kept apart and not reported, or two nodes would keep each other in haste for ever.
     is_awaited_by_leader: bool,
@@ -31,13 +31,13 @@ pub struct Flushes {
 
 impl Flushes {
     /// Notes that somebody on this node has waited at `time`.
-    pub fn note_wait(&mut self, time: Time) {
+    pub(super) fn note_wait(&mut self, time: Time) {
         self.awaited_here_until = self.awaited_here_until.max(time + AWAITED_AGAIN_WITHIN);
     }
 
     /// Notes the `haste` of a shard that was just polled.
     #[inline]
-    pub fn note(&mut self, now: Time, haste: Haste) {
+    pub(super) fn note(&mut self, now: Time, haste: Haste) {
         match haste {
             Haste::None => {}
             Haste::Leader => self.is_awaited_by_leader = true,
@@ -46,12 +46,12 @@ impl Flushes {
     }
 
     /// See [`Load::is_unawaited`](super::Load::is_unawaited).
-    pub fn is_unawaited(&self, now: Time) -> bool {
+    pub(super) fn is_unawaited(&self, now: Time) -> bool {
         now >= self.awaited_here_until
     }
 
-    /// Call after each round, with the `bytes` of the thread's records. Returns until when to keep them, if at all.
-    pub fn put_off(&mut self, now: Time, bytes: usize, beat: Duration) -> Option<Time> {
+    /// See [`Flow::put_off_flush`](super::Flow::put_off_flush).
+    pub(super) fn put_off(&mut self, now: Time, bytes: usize, beat: Duration) -> Option<Time> {
         let is_unawaited = !std::mem::take(&mut self.is_awaited_by_leader) && self.is_unawaited(now);
         // On a multiple, so that all of a node's threads share the flush.
         let until = self.put_off_until.unwrap_or_else(|| now.next_multiple_of(beat * UNAWAITED_BEATS));

@@ -21,6 +21,8 @@ pub(super) struct Limit {
     pub(super) in_flight: u64,
     /// Since when every sample has queued for over twice the target.
     queued_since: Option<Time>,
+    /// The longest `queue` since then.
+    peak: Duration,
     adjusted_at: Time,
     /// When a shard last had at least half of the limit in flight.
     used_at: Time,
@@ -66,6 +68,18 @@ impl Limit {
         }
     }
 
+    /// Whether the queue has lasted for an [`INTERVAL`] without losing a quarter. A queue that drains is what a hiccup has
+    /// left. The writers then offer less than can be carried, and a limit would only move the queue to them.
+    fn review_queue(&mut self, now: Time) -> bool {
+        self.peak = self.queued_since.map_or(Duration::ZERO, |_| self.peak.max(self.queue));
+        let has_lasted = self.queued_since.is_some_and(|since| now - since >= INTERVAL);
+        let is_draining = self.queue < self.peak * 3 / 4;
+        if has_lasted && is_draining {
+            (self.queued_since, self.peak) = (Some(now), self.queue);
+        }
+        has_lasted && !is_draining
+    }
+
     fn adjust(&mut self, now: Time, sample: Sample, step: u64, most: u64) {
         let Sample { traffic, slow_flushes, shortest, .. } = sample;
         let Sum { bytes, round_trip, queue, most_in_flight } = std::mem::take(&mut self.sum);
@@ -74,7 +88,7 @@ impl Limit {
         // By Little's law, the bytes in flight times this ratio would have queued for exactly the target.
         let ratio =
             ((round_trip - queue + bytes * (TARGET_QUEUE + slow_flushes).as_secs_f64()) / round_trip).clamp(0.0, 4.0);
-        let is_standing = self.queued_since.is_some_and(|since| now - since >= INTERVAL);
+        let is_standing = self.review_queue(now);
         if self.bytes.is_none_or(|limit| 2 * most_in_flight >= limit) {
             self.used_at = now;
         }

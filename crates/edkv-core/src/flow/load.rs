@@ -23,7 +23,7 @@ pub struct Load {
     /// The part of `latency` that exceeds twice the target. It is subtracted from delays, so that a slow disk is not
     /// mistaken for a queue.
     slow_flushes: Duration,
-    /// Whether nobody has lately waited for the thread's shards, so that their followers may [put off](super::Flushes) flushes.
+    /// Whether nobody has lately waited for the thread's shards, so that their followers may [put off](super::Flow::put_off_flush) flushes.
     pub is_unawaited: bool,
 }
 
@@ -48,6 +48,11 @@ impl Load {
     pub fn starved(awake: Duration, flush: Duration, bytes: u64) -> Self {
         let disk = Self::new(Duration::ZERO, flush, bytes);
         Self { latency: disk.latency + awake, ..disk }
+    }
+
+    /// For how long work has lately waited in the node, even within one batch.
+    pub(super) fn busy(self) -> Duration {
+        self.busy
     }
 
     /// An upper bound on the node's queue.

@@ -19,7 +19,7 @@ use super::tuning::{BATCH_INTERVAL, PIECE_BYTES};
 
 /// The smallest window. A listener confirms half of this promptly, so a sender never waits in vain.
 const FLOOR_BYTES: u64 = 2 * PIECE_BYTES;
-/// The queue may be another's. No connection is held to a rate for which its leaders would resign.
+/// The queue may be another's. No connection is held to a rate for which its leaders would leave.
 const LEAST_BYTES_A_LEASE: u64 = 72 << 10;
 /// One confirmation raises the window to at most this many times what was on the way.
 const MOST_GROWTH: f64 = 8.0;
@@ -155,6 +155,11 @@ impl Confirmations {
     /// Records a read of `bytes`.
     pub fn note_read(&mut self, now: Time, bytes: u64) {
         (self.read, self.read_at) = (self.read + bytes, now);
+    }
+
+    /// Takes back the last `bytes` of the last read, which will be read again.
+    pub fn note_unread(&mut self, bytes: u64) {
+        self.read -= bytes;
     }
 
     /// Records what the sender's [`Pacer::review`] returned.

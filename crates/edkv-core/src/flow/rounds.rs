@@ -8,17 +8,8 @@ use std::time::Duration;
 use ed_raft::Time;
 
 use super::Load;
-use super::tuning::{BATCH_INTERVAL, BEAT_ABOVE, FOLLOWED_INTERVAL, LONGEST_BEAT};
+use super::tuning::{BATCH_INTERVAL, FOLLOWED_INTERVAL};
 use crate::replica::Urgency;
-
-/// The *beat* of a node on which requests that wait for no round take so many `cores`. Rounds that a client waits for,
-/// and flushes, fall on its multiples. Without such requests there is none, since quick rounds then take nobody's time.
-pub fn beat(cores: f32) -> Duration {
-    [1, 2]
-        .into_iter()
-        .find(|&part| cores * part as f32 >= BEAT_ABOVE)
-        .map_or(Duration::ZERO, |part| LONGEST_BEAT / part)
-}
 
 /// The times of one replication thread's rounds.
 #[derive(Debug, Default)]
@@ -59,7 +50,7 @@ impl Rounds {
         self.wanted_at
     }
 
-    /// Sets the thread's `load` and the node's [`beat`], which determine the time between rounds that a client waits for.
+    /// Sets the thread's `load` and the node's [beat](super::Beat), which determine the time between rounds that a client waits for.
     pub fn pace(&mut self, load: Load, beat: Duration) {
         (self.load, self.beat) = (load, beat);
     }
@@ -68,11 +59,13 @@ impl Rounds {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::flow::beat::for_requests;
+    use crate::flow::tuning::LONGEST_BEAT;
 
     /// The microseconds at which the rounds of three syncs fall, beside other requests that take so many `cores`.
     fn rounds_beside(cores: f32) -> [u64; 3] {
         let mut rounds = Rounds::default();
-        rounds.pace(Load::default(), beat(cores));
+        rounds.pace(Load::default(), for_requests(cores));
         [10_100, 10_200, 11_500].map(|micros| rounds.due(Urgency::Awaited, Time(micros * 1000)).0 / 1000)
     }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use ed_raft::Time;
 
-use super::tuning::{BATCH_INTERVAL, COST_OF_A_THREAD, SCALE_DOWN_AFTER, TARGET_UTILIZATION, WARY_FOR};
+use super::tuning::{
+    BATCH_INTERVAL, COST_OF_A_THREAD, REPLICATING, SCALE_DOWN_AFTER, SLEEPLESS, TARGET_UTILIZATION, WARY_FOR,
+};
 
 /// The share of its time that a thread has worked, over about its last three reports.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,6 +41,8 @@ pub struct Scaler {
     in_use: usize,
     /// So many threads count as needed, whatever their work.
     standing_by: usize,
+    /// The most threads that the pool's work may need.
+    most: usize,
     /// When the threads that are not needed may be taken out of use.
     kept_until: Time,
     /// Until then, a need for more threads shows that the last step down was a mistake.
@@ -55,7 +59,8 @@ impl Scaler {
     pub fn new(threads: usize) -> Self {
         let threads = vec![Utilization::default(); threads];
         let [kept_until, on_trial_until, wary_until] = [Time::ZERO; 3];
-        Self { other_work: threads.clone(), threads, in_use: 1, standing_by: 0, kept_until, on_trial_until, wary_until }
+        let (other_work, most) = (threads.clone(), threads.len());
+        Self { other_work, threads, in_use: 1, standing_by: 0, most, kept_until, on_trial_until, wary_until }
     }
 
     /// Like [`Self::report`], for work that is not the pool's. Such work leaves less room on its thread, but cannot be spread.
@@ -69,15 +74,26 @@ impl Scaler {
         self.in_use = self.in_use.max(self.standing_by);
     }
 
+    /// Uses at most so many `threads` from now until the next call, since other work needs the cores of the rest.
+    pub fn confine(&mut self, threads: usize) {
+        self.most = threads;
+        self.in_use = self.in_use.min(threads.max(self.standing_by));
+    }
+
     /// The fewest threads that have room for the pool's work.
     fn needed(&self, now: Time) -> usize {
         let mut work: f32 = self.threads.iter().map(|thread| thread.as_of(now)).sum();
         let saving = if now < self.wary_until { 0.0 } else { COST_OF_A_THREAD };
         let last = (1..).zip(&self.other_work).position(|(threads, other)| {
             work -= (TARGET_UTILIZATION - other.as_of(now)).max(0.0);
-            work <= saving * self.in_use.saturating_sub(threads) as f32
+            // Requests wait less on two loops that are nearly full than behind the bursts of a third one's other work.
+            match self.other_work.get(threads).filter(|_| threads > 1).map_or(0.0, |next| next.as_of(now)) {
+                next if next >= REPLICATING.end => true,
+                next if next >= REPLICATING.start => work <= (SLEEPLESS - TARGET_UTILIZATION) * threads as f32,
+                _ => work <= saving * self.in_use.saturating_sub(threads) as f32,
+            }
         });
-        last.map_or(self.threads.len(), |last| last + 1).max(self.standing_by)
+        last.map_or(self.threads.len(), |last| last + 1).min(self.most).max(self.standing_by)
     }
 
     /// Records that `thread` has worked for `share` of the time since its last report.
@@ -144,6 +160,16 @@ mod tests {
     }
 
     #[test]
+    fn a_confined_pool_shrinks_at_once_and_grows_again_when_it_is_released() {
+        let (mut scaler, mut now) = (Scaler::new(4), Time::ZERO);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 9.0), 4);
+        scaler.confine(2);
+        assert_eq!([scaler.in_use(), after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 9.0)], [2, 2]);
+        scaler.confine(4);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 9.0), 4);
+    }
+
+    #[test]
     fn a_thread_is_not_kept_for_the_work_that_it_causes() {
         let (mut scaler, mut now) = (Scaler::new(4), Time::ZERO);
         assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 1.0), 2);
@@ -174,6 +200,16 @@ mod tests {
             let (mut scaler, now) = (Scaler::new(3), Time::ZERO + SCALE_DOWN_AFTER);
             (0..3).for_each(|thread| scaler.report_other_work(thread, other_work[thread], now));
             scaler.report(0, work, now);
+            assert_eq!(scaler.in_use(), needed);
+        }
+    }
+
+    #[test]
+    fn two_threads_join_a_busy_third_only_once_they_hardly_sleep_and_a_full_one_never() {
+        for (work, other_work, needed) in [(1.7, 0.1, 3), (1.7, 0.5, 2), (1.9, 0.5, 3), (2.0, 0.7, 2)] {
+            let (mut scaler, now) = (Scaler::new(3), Time::ZERO + SCALE_DOWN_AFTER);
+            scaler.report_other_work(2, other_work, now);
+            (0..2).for_each(|thread| scaler.report(thread, work / 2.0, now));
             assert_eq!(scaler.in_use(), needed);
         }
     }

@@ -16,6 +16,8 @@ use std::time::Duration;
 use ed_raft::{Config, Index, Time};
 use parking_lot::Mutex;
 
+use super::starvation::MemoryTurns;
+
 /// A shard loses its place once no write has waited there for this many leases, or for one while memory is short.
 const LEASES_TO_KEEP_A_PLACE: u32 = 2;
 /// For this many leases after a tail has stalled, no other leader of that time takes a large write before it is told.
@@ -49,6 +51,7 @@ struct Tails {
     stalled_at: Time,
     /// See [`TailBudget::note_short_memory`].
     short_until: Time,
+    memory_turns: MemoryTurns,
 }
 
 #[derive(Debug)]
@@ -74,7 +77,10 @@ pub(crate) struct TailShare {
     latest: Option<Index>,
     /// Whether the shard may have a place in the queue.
     is_queued: bool,
+    /// Whether the shard has begun a [turn at the memory](super::starvation), whose end no review has yet seen.
+    has_memory_turn: bool,
     follows_a_stall: bool,
+    has_reported: bool,
     /// The [`Tails::stalls`] that came before this term, or that the leader has been told of.
     stalls_known: u64,
     reviewed_at: Time,
@@ -121,6 +127,9 @@ impl Tails {
 
     fn has_room_for(&mut self, shard: u32, now: Time, config: &Config) -> bool {
         let (for_any, for_first) = self.limits(now, config);
+        if let Some((starved, _)) = self.memory_turns.current(now) {
+            return starved == shard && self.bytes < for_first;
+        }
         self.bytes < if self.queue.front().is_none_or(|first| first.shard == shard) { for_first } else { for_any }
     }
 
@@ -128,7 +137,8 @@ impl Tails {
     fn wake(&mut self, now: Time, config: &Config, woken: &mut Vec<Waker>) {
         let (for_any, for_first) = self.limits(now, config);
         let shards = if self.bytes < for_any { usize::MAX } else { usize::from(self.bytes < for_first) };
-        for place in self.queue.iter_mut().take(shards) {
+        let starved = self.memory_turns.current(now).map(|(shard, _)| shard);
+        for place in self.queue.iter_mut().filter(|it| starved.is_none_or(|shard| shard == it.shard)).take(shards) {
             woken.extend(place.waiters.drain(..).map(|(_, waker)| waker));
         }
     }
@@ -155,7 +165,9 @@ impl TailShare {
             writes: VecDeque::new(),
             latest: None,
             is_queued: false,
+            has_memory_turn: false,
             follows_a_stall: false,
+            has_reported: false,
             stalls_known: budget.0.tails.lock().stalls,
             reviewed_at: Time::ZERO,
         }
@@ -182,6 +194,27 @@ impl TailShare {
         has_room
     }
 
+    /// Asks for a [turn at the memory](super::starvation), for a shard that has starved `since` then. Returns whether one
+    /// has begun. The shard must then be [reviewed](Self::review), which wakes the others once the turn is over.
+    pub(crate) fn ask_for_memory(&mut self, now: Time, since: Time, config: &Config) -> bool {
+        let has_begun =
+            !self.has_memory_turn && self.budget.0.tails.lock().memory_turns.ask(now, self.shard, since, config);
+        self.has_memory_turn |= has_begun;
+        has_begun
+    }
+
+    pub(crate) fn has_memory_turn(&self) -> bool {
+        self.has_memory_turn
+    }
+
+    /// Ends that turn early, if the shard has one.
+    #[cold]
+    pub(crate) fn end_memory_turn(&mut self, now: Time) {
+        if self.has_memory_turn {
+            self.budget.0.tails.lock().memory_turns.end(now, self.shard);
+        }
+    }
+
     /// Wakes `waker` when it is the shard's turn, or at `until`. Call this right after a refusal.
     pub(crate) fn wait(&mut self, until: Time, waker: Waker) {
         match self.budget.0.tails.lock().place_of(self.shard) {
@@ -190,13 +223,14 @@ impl TailShare {
         }
     }
 
-    /// Tells the other shards that the large writes from index `first` on have stalled. Theirs would use the same links.
+    /// Tells the other shards that the large writes from index `first` on have stalled. Theirs would use the same links and disk.
     ///
     /// A stalled write may count as delivered, because followers that store nothing for long are no longer waited for.
-    pub(crate) fn report_stall(&self, first: Index) {
+    pub(crate) fn report_stall(&mut self, first: Index) {
         if self.latest >= Some(first) {
             let tails = &mut *self.budget.0.tails.lock();
-            (tails.stalls, tails.stalled_at) = (tails.stalls + 1, self.reviewed_at);
+            tails.stalls += u64::from(!std::mem::replace(&mut self.has_reported, true));
+            (self.stalls_known, tails.stalled_at) = (tails.stalls, tails.stalled_at.max(self.reviewed_at));
         }
     }
 
@@ -228,9 +262,14 @@ impl TailShare {
         self.is_queued
     }
 
+    /// Dates a stall that is reported before the next poll, even if there is nothing to review.
+    pub(crate) fn note_poll(&mut self, now: Time) {
+        self.reviewed_at = now;
+    }
+
     /// Whether [`Self::review`] has nothing to do.
     pub(crate) fn is_idle(&self) -> bool {
-        self.writes.is_empty() && !self.is_queued
+        self.writes.is_empty() && !self.is_queued && !self.has_memory_turn
     }
 
     /// Returns the writes up to `delivered` to the budget, and wakes the writes whose wait is over. Returns the next
@@ -252,11 +291,12 @@ impl TailShare {
         if tails.has_stalled_since(self.stalls_known, now, config) && tails.place_of(self.shard).is_some() {
             (self.follows_a_stall, self.stalls_known) = (true, tails.stalls);
         }
-        let place = tails.place_of(self.shard);
-        self.is_queued = place.is_some();
-        let Some(Place { waiters, .. }) = place else { return Time::NEVER };
+        let turn = tails.memory_turns.current(now).filter(|&(shard, _)| shard == self.shard);
+        let (place, lapses_at) = (tails.place_of(self.shard), turn.map_or(Time::NEVER, |(_, ends)| ends));
+        (self.is_queued, self.has_memory_turn) = (place.is_some(), turn.is_some());
+        let Some(Place { waiters, .. }) = place else { return lapses_at };
         woken.extend(waiters.extract_if(.., |(until, _)| *until <= now).map(|(_, waker)| waker));
-        waiters.iter().map(|&(until, _)| until).min().unwrap_or(Time::NEVER)
+        waiters.iter().map(|&(until, _)| until).fold(lapses_at, Time::min)
     }
 }
 
@@ -264,9 +304,13 @@ impl Drop for TailShare {
     fn drop(&mut self) {
         let mut tails = self.budget.0.tails.lock();
         tails.bytes -= self.writes.iter().map(|&(_, bytes)| bytes).sum::<u64>();
-        let waiters = tails.leave(self.shard);
+        let mut woken = Vec::from_iter(tails.leave(self.shard));
+        if self.has_memory_turn {
+            tails.memory_turns.end(self.reviewed_at, self.shard);
+            woken.extend(tails.queue.iter_mut().flat_map(|it| it.waiters.drain(..)).map(|(_, waker)| waker));
+        }
         drop(tails);
-        waiters.for_each(Waker::wake);
+        woken.into_iter().for_each(Waker::wake);
     }
 }
 
@@ -403,5 +447,28 @@ mod tests {
         assert!(!write(&mut other, 1));
         drop(deposed);
         assert!(write(&mut other, 2));
+    }
+
+    #[test]
+    fn a_starved_shard_keeps_the_others_out_until_it_has_written_or_a_lease_is_over() {
+        let (budget, config) = (TailBudget::default(), Config::default());
+        let [mut starved, mut busy] = [0, 1].map(|shard| TailShare::new(&budget, shard));
+        assert!(starved.ask_for_memory(at(1000), at(0), &config));
+        assert!(!write(&mut busy, 1100) && write(&mut starved, 1101));
+        starved.end_memory_turn(at(1101));
+        deliver(&mut starved, 1102, 1101);
+        assert!(write(&mut busy, 1103));
+        deliver(&mut busy, 1104, 1103);
+        assert!(starved.ask_for_memory(at(2000), at(1500), &config));
+        assert!(!write(&mut busy, 2199) && write(&mut busy, 2200));
+    }
+
+    #[test]
+    fn a_starved_leader_that_steps_down_ends_its_turn() {
+        let budget = TailBudget::default();
+        let [mut starved, mut busy] = [0, 1].map(|shard| TailShare::new(&budget, shard));
+        assert!(starved.ask_for_memory(at(1000), at(0), &Config::default()) && !write(&mut busy, 1001));
+        drop(starved);
+        assert!(write(&mut busy, 1002));
     }
 }

@@ -1,5 +1,6 @@
 //! Every number that tunes how a node behaves under load, each with its reason.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// How long writes should queue in busy nodes during a flood. This is about a quarter of a sync's budget. With a
@@ -69,7 +70,7 @@ pub const FOLLOWED_INTERVAL: Duration = Duration::from_millis(5);
 /// that somebody waits for, and a connection that is served more often is no reason for another loop.
 pub const SHORTEST_BATCH: Duration = Duration::from_micros(250);
 
-/// The longest [beat](super::beat). A sync waits for up to one on the leader, and one on the followers. It divides
+/// The longest [beat](super::Beat). A sync waits for up to one on the leader, and one on the followers. It divides
 /// [`BATCH_INTERVAL`].
 pub const LONGEST_BEAT: Duration = Duration::from_millis(2);
 
@@ -84,12 +85,38 @@ pub const AWAITED_AGAIN_WITHIN: Duration = Duration::from_secs(2);
 /// A node has its longest beat once requests that wait for no round take this much of a core.
 pub const BEAT_ABOVE: f32 = 0.16;
 
+/// The shorter and the longer beat each begin once replication takes more cores than the end of its range. They last until
+/// it takes fewer than the start, since a beat can halve that cost.
+pub const BEAT_FOR_ROUNDS: [Range<f32>; 2] = [0.12..0.33, 0.2..0.5];
+
 /// How long one class of connections, or one replication task, runs between two polls of a loop's sockets. A quiet
 /// connection waits for a few such turns at most, and the poll adds about a hundredth to each.
 pub const TURN: Duration = Duration::from_micros(100);
 
 /// The most snapshots that one replication thread sends at once to one peer's voters. As many may go to its learners.
 pub const MAX_TRANSFERS: usize = 2;
+
+/// The most shards of one replication thread that send old entries to one peer at once. Each takes at least a round trip,
+/// so a thread brings back several hundred shards a second.
+pub const MAX_CATCHING_UP: usize = 8;
+
+/// A shard with a permit may have the bytes in flight of at most so many shards that wait.
+pub const MOST_SHARES: usize = 16;
+
+/// A shard that has sent old entries for so many leases lets the others go first. Its follower may never gain.
+pub const LEASES_OF_A_PERMIT: u32 = 5;
+
+/// Homes pass the shards that have waited for a permit for up to this much longer.
+pub const HEAD_START: Duration = Duration::from_secs(10);
+
+/// The bytes of one step of catching up. Encoding them takes about a [`TURN`], and so does loading them.
+pub const STEP_BYTES: u64 = 64 << 10;
+
+/// The time from one step to the next on a thread with no backlog: 330 MB a second, and about half of the thread.
+pub const STEP_PAUSE: Duration = Duration::from_micros(200);
+
+/// The same on a thread with a long backlog. A follower must still gain, since its shards lack a copy.
+pub const LONGEST_STEP_PAUSE: Duration = Duration::from_millis(1);
 
 /// How busy the threads in use may be, on average, before another joins them. Requests queue beyond this.
 pub const TARGET_UTILIZATION: f32 = 0.75;
@@ -99,6 +126,14 @@ pub const COST_OF_A_THREAD: f32 = 0.12;
 
 /// A loop that is awake for more than this share of its time has a queue. The rest goes to polling its sockets.
 pub const SLEEPLESS: f32 = 0.9;
+
+/// Clients join a loop only as a last resort once replication takes the start of this range of its time. From the end on
+/// they never do: the log needs most of what is left of that core.
+pub const REPLICATING: Range<f32> = 0.2..0.6;
+
+/// The log gets a core to itself once it takes the end of this range of one, and until it takes less than the start. It is
+/// the one stage that no second thread can share, so a wait for its core lowers what the whole node can carry.
+pub const HEAVY_LOG: Range<f32> = 0.3..0.45;
 
 /// A thread is kept for at most this long without being needed. Bursts of load often recur, and a connection or a shard
 /// that changes threads may lose a round trip.

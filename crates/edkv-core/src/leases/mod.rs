@@ -22,6 +22,7 @@ mod roll;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ use self::roll::Ended;
 pub(crate) use self::roll::{Exchange, Ticket, View};
 use crate::node::Resources;
 use crate::replica::{Now, OwnClock, Shortage, longest_gap};
+use crate::vitals::{Pulse, Vitals};
 
 /// With fewer replicas, busy shards keep their own leases. Their entries renew those anyway, and the nodes' heartbeats
 /// would add more packets than they could spare in probes.
@@ -48,6 +50,8 @@ pub struct Leases {
     /// From this many replicas on, busy shards attach too.
     many_replicas: u64,
     replicas: AtomicU64,
+    /// Their pulses travel with the heartbeats.
+    vitals: Arc<Vitals>,
 }
 
 struct State {
@@ -95,7 +99,7 @@ pub struct Duties {
     pub poll_all: bool,
 }
 
-/// A heartbeat or a grant.
+/// A heartbeat, a grant, or a pulse of the [`Vitals`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeaseMessage(Body);
 
@@ -103,6 +107,8 @@ pub struct LeaseMessage(Body);
 enum Body {
     Heartbeat(Heartbeat),
     Grant(Grant),
+    /// From cluster version 4 on.
+    Pulse(Pulse),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,7 +197,12 @@ impl Leases {
             clock: None,
             rng,
         });
-        Self { state, many_replicas: MANY_REPLICAS, replicas: AtomicU64::new(0) }
+        Self { state, many_replicas: MANY_REPLICAS, replicas: AtomicU64::new(0), vitals: Arc::default() }
+    }
+
+    /// Whether the node is sick.
+    pub fn vitals(&self) -> &Arc<Vitals> {
+        &self.vitals
     }
 
     pub(crate) fn own_clock(&self) -> Option<OwnClock> {
@@ -243,6 +254,9 @@ impl Leases {
         if is_due {
             state.sent_at = Some(now.time);
             state.asking.retain(|_, asking| asking.is_needed());
+            let mut pulses = Vec::new();
+            duties.poll_all |= self.vitals.review(now.time, node.lease, &mut pulses);
+            duties.send.extend(pulses.into_iter().map(|(to, pulse)| (to, LeaseMessage(Body::Pulse(pulse)))));
         }
         let mut next = state.sent_at.unwrap_or(now.time).next_multiple_of(node.heartbeat).min(state.poll_at);
         for (&peer, asking) in &mut state.asking {
@@ -267,6 +281,10 @@ impl Leases {
             }
             (Body::Grant(grant), Some(asking)) => asking.hear(now, grant, rng, &mut duties.poll),
             (Body::Grant(_), None) => {}
+            (Body::Pulse(pulse), _) => {
+                let answer = self.vitals.receive(now.time, from, pulse);
+                duties.send.extend(answer.map(|answer| (from, LeaseMessage(Body::Pulse(answer)))));
+            }
         }
         duties
     }

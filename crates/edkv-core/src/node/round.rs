@@ -6,21 +6,20 @@ use edkv_log::Batch;
 use edkv_store::DecodeError;
 use edkv_wire::META_GROUP;
 
-use crate::flow::{Flushes, Limits, Load};
+use crate::flow::{Flow, Load};
 use crate::replica::{Budget, DiskLimits, FlushToken, Now, Output, PeerMessage, Shard, Shortage};
 
 /// The state that one worker keeps from round to round.
 #[derive(Default)]
 pub struct Round {
-    limits: Limits,
+    /// Says when to give `batch` to the log.
+    pub flow: Flow,
     /// Empty, except between a poll and its delivery.
     output: Output,
     /// The records that the host has yet to give to the log.
     pub batch: Batch,
     /// Give each to [`Shard::flushed`] of its shard, once the records now in `batch` are on disk.
     pub tokens: Vec<(u32, FlushToken)>,
-    /// When to give `batch` to the log. Each poll tells it who may be waiting.
-    pub flushes: Flushes,
 }
 
 /// What a node's memory and disk allow each replica. The default has no limits.
@@ -102,6 +101,7 @@ impl Resources {
     pub(crate) fn shortage(&self, replicas: u64, is_catching_up: bool) -> Shortage {
         Shortage {
             free_for_keys: self.memory.map(|budget| budget.free_for_keys),
+            free_in_reserve: self.memory.map_or(0, |budget| budget.free_in_reserve),
             replicas,
             feed: self.memory.map(|budget| budget.feed),
             crowded_feed: self.memory.and_then(|budget| budget.crowded_feed),
@@ -118,9 +118,16 @@ impl Resources {
 }
 
 impl Round {
-    /// A worker that shares `limits` with the node's other workers.
-    pub fn within(limits: Limits) -> Self {
-        Self { limits, ..Self::default() }
+    /// A worker whose `flow` shares some limits with the node's other workers.
+    pub fn within(flow: Flow) -> Self {
+        Self { flow, ..Self::default() }
+    }
+
+    /// Begins a round, and returns the `load` to report in it. Somebody on the node last waited for a round at `awaited_at`.
+    pub fn begin(&mut self, now: Time, mut load: Load, awaited_at: Time) -> Load {
+        self.flow.note_awaited(awaited_at);
+        load.is_unawaited = self.flow.is_unawaited(now);
+        load
     }
 
     /// Runs the shard's timers, and takes its output. Returns when the shard is due again. Call [`Self::deliver`] next.
@@ -131,8 +138,8 @@ impl Round {
         shard.note_inflow(now, received_from);
         shard.set_load(load);
         shard.set_shortage(resources.of(shard).shortage(replicas, is_catching_up));
-        let due = shard.poll_ready(now, may_transfer, &mut self.limits, &mut self.output);
-        self.flushes.note(now.time, shard.haste(now));
+        let due = shard.poll_ready(now, may_transfer, &mut self.flow, &mut self.output);
+        self.flow.note_haste(now.time, shard.haste(now));
         due
     }
 

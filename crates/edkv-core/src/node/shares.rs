@@ -6,12 +6,16 @@ const MIB: u64 = 1 << 20;
 const MIN_CLIENTS: u64 = 24 * MIB;
 const MIN_LOG: u64 = 4 * MIB;
 const MIN_OVERHEAD: u64 = 32 * MIB;
+/// A smaller process is mostly the program itself, and is within its bound whatever `max_memory` is.
+const MIN_SHORT_RESIDENT: u64 = 52 * MIB;
 
 /// The parts of `max_memory`, in bytes. Every share but `keys` has a minimum that fits the largest request, so below
 /// 192 MiB the shares add up to more than `max_memory`.
 #[derive(Clone, Copy, Debug)]
 pub struct Shares {
     keys: u64,
+    /// What durable keys may take beyond `keys`. The connections' share shrinks by as much of it as is in use.
+    reserve: u64,
     /// The feeds count as keys, and leave at least half of that share to the keys themselves.
     feeds: u64,
     /// For a second copy of one replica's keys: a snapshot that arrives, or old versions that a checkpoint keeps alive.
@@ -52,6 +56,7 @@ impl Shares {
         let sixteenths = |count: u64, floor: u64| (max_memory / 16 * count).max(floor);
         Self {
             keys: sixteenths(9, 0),
+            reserve: 0,
             feeds: sixteenths(9, 0) / 2,
             copy: sixteenths(1, 8 * MIB),
             clients: sixteenths(2, MIN_CLIENTS),
@@ -71,10 +76,19 @@ impl Shares {
         Self { keys, feeds, copy, clients, log, overhead, ..self }
     }
 
-    /// Leaves room for a second copy of a replica of this size.
+    /// Gives durable keys a reserve: a quarter of the connections' share, if that keeps its minimum.
+    #[inline]
+    pub fn with_reserve(self) -> Self {
+        Self { reserve: (self.clients / 4).min(self.clients.saturating_sub(MIN_CLIENTS)), ..self }
+    }
+
+    /// Leaves room for a second copy of a replica of this size. The reserve may take only what that copy would leave.
     #[inline]
     pub fn with_largest_replica(self, bytes: u64) -> Self {
-        Self { oversize: bytes.saturating_sub(self.copy + self.lending().lent), may_lend: bytes > self.copy, ..self }
+        let lending = self.lending();
+        let room_for_copy = self.copy + lending.lent;
+        let reserve = self.reserve.min(room_for_copy.saturating_sub(bytes) + lending.clients - MIN_CLIENTS);
+        Self { oversize: bytes.saturating_sub(room_for_copy), may_lend: bytes > self.copy, reserve, ..self }
     }
 
     /// Limits the feeds to what the disk has room for.
@@ -101,7 +115,8 @@ impl Shares {
     /// New keys can reuse fragmented memory, so fragmentation counts only if memory is still short after a release.
     #[inline]
     pub fn with_stranded(self, bytes: u64, resident: u64) -> Self {
-        let fragmented = if resident > self.heap() { bytes.saturating_sub(self.overhead / 2) } else { 0 };
+        let is_short = resident > self.heap().max(MIN_SHORT_RESIDENT);
+        let fragmented = if is_short { bytes.saturating_sub(self.overhead / 2) } else { 0 };
         Self { fragmented, ..self }
     }
 
@@ -133,10 +148,30 @@ impl Shares {
         self.keys.saturating_sub(self.oversize + self.fragmented)
     }
 
-    /// The limit on all connections together. They may borrow half of the keys' unused share.
+    /// What durable keys may take beyond [`Self::for_keys`].
+    pub fn reserve(self) -> u64 {
+        self.reserve
+    }
+
     #[inline]
-    pub fn for_clients(self, key_bytes: u64) -> u64 {
-        self.clients + self.for_keys().saturating_sub(key_bytes) / 2
+    fn used_reserve(self, key_bytes: u64) -> u64 {
+        key_bytes.saturating_sub(self.for_keys()).min(self.reserve)
+    }
+
+    /// The share of all connections together. They may borrow half of the keys' unused share.
+    #[inline]
+    fn for_clients(self, key_bytes: u64) -> u64 {
+        let given_up = self.used_reserve(key_bytes).min(self.clients.saturating_sub(MIN_CLIENTS));
+        self.clients - given_up + self.for_keys().saturating_sub(key_bytes) / 2
+    }
+
+    /// What connections may hold at the moment. Keys that are stored already cannot make way for fragmentation, so the
+    /// connections give up to a quarter of their share for it. No replica's budget gains by that.
+    #[inline]
+    pub fn left_for_clients(self, key_bytes: u64) -> u64 {
+        let unpaid = key_bytes.saturating_sub(self.for_keys()).min(self.fragmented).min(self.clients / 4);
+        let limit = self.for_clients(key_bytes);
+        limit - unpaid.min(limit.saturating_sub(MIN_CLIENTS))
     }
 
     /// The limits on each replica.
@@ -157,6 +192,7 @@ impl Shares {
         let undropped = if is_overdrawn { usage.retained } else { 0 };
         Budget {
             free_for_keys: self.for_keys().saturating_sub(usage.keys),
+            free_in_reserve: self.reserve - self.used_reserve(usage.keys),
             feed: self.feeds / replicas.max(1),
             crowded_feed: (usage.feed > self.feeds).then(|| self.feeds / replicas.max(1)),
             window: if awaits_freeing { Some(0) } else { part(usage.window + garbage.min(excess) + undropped, log) },
@@ -166,7 +202,7 @@ impl Shares {
             // Smaller windows usually keep the heap near its limit. Snapshots are dropped only if that fails, and never
             // a small shard's, which can keep no more than the shard's size alive.
             snapshot: is_overdrawn.then_some(self.log),
-            free_for_snapshots: self.keys_and_copy().saturating_sub(usage.keys),
+            free_for_snapshots: (self.keys_and_copy() + self.used_reserve(usage.keys)).saturating_sub(usage.keys),
             incoming: usage.incoming + garbage,
         }
     }
@@ -238,6 +274,45 @@ mod tests {
     }
 
     #[test]
+    fn the_reserve_comes_on_top_of_the_keys_share_and_leaves_snapshots_their_room() {
+        let shares = Shares::of(256 * MIB).with_reserve();
+        let free = |mib| {
+            let Budget { free_for_keys, free_in_reserve, free_for_snapshots, .. } = budget(shares, keys(mib), mib + 10);
+            [free_for_keys, free_in_reserve, free_for_snapshots].map(|bytes| bytes / MIB)
+        };
+        assert_eq!([140, 144, 149, 152, 155].map(free), [[4, 8, 20], [0, 8, 16], [0, 3, 16], [0, 0, 16], [0, 0, 13]]);
+        assert_eq!(
+            [128, 192, 224, 4096].map(|mib| Shares::of(mib * MIB).with_reserve().reserve() / MIB),
+            [0, 0, 4, 128]
+        );
+    }
+
+    #[test]
+    fn a_full_reserve_and_a_snapshot_of_any_replica_fit_the_process_and_cost_other_keys_nothing() {
+        for (limit, percent) in
+            [200, 256, 512, 1024, 6144].into_iter().flat_map(|mib| (1..44).map(move |it| (mib * MIB, it)))
+        {
+            let largest = limit / 100 * percent;
+            let shares = Shares::of(limit).with_reserve().with_largest_replica(largest);
+            assert_eq!(shares.for_keys(), Shares::of(limit).with_largest_replica(largest).for_keys());
+            let usage = Usage { keys: shares.for_keys() + shares.reserve(), incoming: largest, ..Usage::default() };
+            let during = shares.with_snapshots(usage);
+            let others = during.for_clients(usage.keys) + during.log + during.overhead;
+            assert!(usage.keys + usage.incoming + others <= limit, "{limit} {percent}");
+            assert!(during.for_clients(usage.keys) >= MIN_CLIENTS);
+        }
+    }
+
+    #[test]
+    fn connections_make_way_for_fragmentation_only_if_the_keys_cannot() {
+        let left = |limit: u64, stranded: u64, keys: u64| {
+            Shares::of(limit * MIB).with_stranded(stranded * MIB, limit * MIB).left_for_clients(keys * MIB) / MIB
+        };
+        assert_eq!([24, 28, 38].map(|stranded| left(256, stranded, 144)), [32, 28, 24]);
+        assert_eq!([left(256, 38, 130), left(192, 38, 108), left(4096, 1000, 2304)], [32, 24, 384]);
+    }
+
+    #[test]
     fn large_writes_and_snapshots_wait_for_deleted_keys_to_be_freed() {
         let totals = Totals { usage: keys(60), replicas: 1, heap: 200 * MIB, is_freeing: true };
         let budget = Shares::of(256 * MIB).budget(totals);
@@ -251,5 +326,13 @@ mod tests {
             Shares::of(256 * MIB).budget(totals).window
         };
         assert_eq!([0, 40, 60].map(window), [Some(2 * MIB), Some(2 * MIB), Some(0)]);
+    }
+
+    #[test]
+    fn the_program_itself_takes_nothing_from_the_keys_of_a_tiny_node() {
+        let shares = Shares::of(8 * MIB);
+        assert_eq!(shares.with_stranded(36 * MIB, 42 * MIB).for_keys(), shares.for_keys());
+        assert_eq!(shares.with_stranded(47 * MIB, 53 * MIB).for_keys(), 0);
+        assert!(MIN_SHORT_RESIDENT < Shares::of(0).process());
     }
 }

@@ -54,6 +54,16 @@ struct State {
     nodes: BTreeMap<u32, Record>,
     watches: BTreeMap<u32, Watch>,
     assessed_at: Time,
+    /// When each node was first seen in the placement. Zero for the nodes of the first one that was seen.
+    listed_at: BTreeMap<u32, Time>,
+}
+
+impl State {
+    fn note_listed(&mut self, placement: &Placement, now: Time) {
+        let time = if self.listed_at.is_empty() { Time::ZERO } else { now };
+        self.listed_at.retain(|&number, _| placement.node(number).is_some());
+        placement.nodes.iter().for_each(|node| _ = self.listed_at.entry(node.number).or_insert(time));
+    }
 }
 
 /// The times from which a node's silence is measured.
@@ -124,8 +134,11 @@ impl Detector {
         }
         // A leader that has its lease but commits nothing counts as serving only up to its oldest speculative write.
         let waited = replica.tail(now.time).unwrap_or_default().age;
-        let until =
-            if replica.is_asleep() { Time::NEVER } else { Time::ZERO + (now.time - Time::ZERO).saturating_sub(waited) };
+        let until = if replica.status().is_asleep() {
+            Time::NEVER
+        } else {
+            Time::ZERO + (now.time - Time::ZERO).saturating_sub(waited)
+        };
         self.rosters.note_serving(group, until, shard.store().memory() as u64);
     }
 
@@ -150,6 +163,7 @@ impl Detector {
         is_full: bool,
     ) -> Heartbeats {
         let mut state = self.state.lock();
+        state.note_listed(placement, now);
         state.nodes.retain(|&number, _| placement.node(number).is_some());
         state.nodes.entry(me.0).or_default().raise(capacity / SIZE_UNIT, is_full, now, timeout(&placement.settings));
         Heartbeats(state.nodes.iter().map(|(&number, it)| (number, it.latest)).collect())
@@ -175,10 +189,12 @@ impl Detector {
     }
 
     /// The nodes that are silent, for a node that has been listening `since` then. That includes this node, if it has
-    /// nobody to gossip to.
+    /// nobody to gossip to. A new node can lead shards before its heartbeats arrive, so it has a whole timeout too.
     pub fn silent_nodes(&self, placement: &Placement, since: Time, now: Time) -> BTreeSet<u32> {
-        let (state, timeout) = (self.state.lock(), timeout(&placement.settings));
-        let heard_at = |node| state.nodes.get(node).and_then(|record| record.rose_at).unwrap_or(since);
+        let (mut state, timeout) = (self.state.lock(), timeout(&placement.settings));
+        state.note_listed(placement, now);
+        let rose_at = |node| state.nodes.get(node).and_then(|record| record.rose_at);
+        let heard_at = |node| rose_at(node).unwrap_or_else(|| since.max(state.listed_at[node]));
         placement.nodes.iter().map(|node| &node.number).filter(|node| now > heard_at(node) + timeout).copied().collect()
     }
 
@@ -196,7 +212,7 @@ impl Detector {
     /// operation on the node.
     pub(super) fn assess_nodes(&self, placement: &Placement, now: Time) -> Health {
         let (mut state, timeout) = (self.state.lock(), timeout(&placement.settings));
-        let State { nodes, watches, assessed_at } = &mut *state;
+        let State { nodes, watches, assessed_at, .. } = &mut *state;
         let was_paused = now > *assessed_at + timeout;
         let listened = if was_paused { Duration::ZERO } else { now - *assessed_at };
         self.silences.review(placement, now, listened, |node| nodes.get(&node).map(|it| it.latest.counter));
@@ -260,6 +276,25 @@ mod tests {
             let health = hearer.assess(&drained, Time::ZERO + Duration::from_secs(second));
             assert_eq!(drained.outcome_within(&health).shards_on(full.0).count(), 1, "after {second} s");
         }
+    }
+
+    /// go-redis fails a call whose master is listed as failed.
+    #[test]
+    fn a_node_that_has_just_been_added_is_silent_only_after_a_timeout() {
+        let placement = |ids: &[&str]| {
+            let nodes = ids.iter().map(|id| format!("[[node]]\nid='{id}'\nzone='a'\nclient='{id}:1'\npeer='{id}:2'\n"));
+            let file = format!("name='t'\nshards=3\nreplicas=1\n{}", String::from_iter(nodes));
+            Placement::initial(&file.parse::<ClusterFile>().unwrap())
+        };
+        let (before, after, detector) = (placement(&["a0", "a1"]), placement(&["a0", "a1", "a2"]), Detector::default());
+        let silent_at = |placement, seconds| {
+            let now = Time::ZERO + Duration::from_secs(seconds);
+            detector.heartbeats(placement, now, NodeId(0), 0, false);
+            Vec::from_iter(detector.silent_nodes(placement, Time::ZERO, now))
+        };
+        assert_eq!(silent_at(&before, 100), [1]);
+        assert_eq!(silent_at(&after, 102), [1]);
+        assert_eq!(silent_at(&after, 113), [1, 2]);
     }
 
     #[test]

@@ -100,7 +100,7 @@ pub fn check_size(placement: &Placement) -> Result<(), edkv_cluster::Error> {
 
 /// The version of the last placement in the local replica's uncommitted tail, if any.
 pub fn unconfirmed_version(host: &impl Host) -> Option<u64> {
-    let entries = visit(host, |meta_group| Ok(meta_group.replica().uncommitted())).ok()?;
+    let entries = visit(host, |meta_group| Ok(meta_group.replica().log().uncommitted())).ok()?;
     entries.writes().filter_map(|effect| Some(decode(edkv_store::strings_in(effect).next()?).ok()?.version)).last()
 }
 

@@ -38,7 +38,7 @@ fn describe(
         RepairState::NoOtherNode => {
             blocked(&format!("zone {zone} has no other active node that answers. `edkv node add` one there."))
         }
-        RepairState::Paused => blocked("moves are paused. `edkv node pace 2` resumes them."),
+        RepairState::Paused => blocked("moves are paused. `edkv node pace 8` resumes them."),
         RepairState::NoLeader => blocked(&format!("its shards have no leader to copy from. Replicas left: {left}.")),
         RepairState::NoRoom => blocked(&format!(
             "no node of zone {zone} has room. Add a node there, or raise `max_memory` or the disks' size. \

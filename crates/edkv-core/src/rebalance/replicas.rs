@@ -21,19 +21,20 @@ use crate::replica::{Claim, Life, Mandate, RecoveryError, Seedling, Shard, Start
 pub(crate) const AMPLE_LEASE: Duration = Duration::from_secs(2);
 
 /// Whether `placement` affects `host` since version `saved`. If so, save the placement before acting on it, or a
-/// restart would recreate a deleted replica, empty, and a refounding would lack the users or the rule for durable keys.
+/// restart would recreate a deleted replica, empty, and a refounding would lack the users, the role or the rule for durable keys.
 pub fn concerns(host: &impl Host, placement: &Placement, saved: u64) -> bool {
     let mut changed = placement.groups().filter(|(_, placed)| placed.revision > saved);
     let is_finalized = |group| host.with_shard(group, |it| it.cluster_version() != placement.cluster_version);
     changed.any(|(group, placed)| placed.is_held_by(host.id().0) || host.with_shard(group, |_| ()).is_some())
         || placement.groups_on(host.id().0).find_map(is_finalized) == Some(true)
         || placement.durable_keys_version.max(placement.users.version) > saved + 1
+        || placement.settings.role.is_some_and(|order| order.version > saved + 1)
 }
 
 /// Whether `host` surely runs on the disk that its node has had. A copy has no freshness marker, so none of its replicas
 /// is verified, unless a replica has no peer and verifies itself. True if the node should hold nothing.
 pub fn has_own_data(host: &impl Host) -> bool {
-    let is_verified = |group| host.with_shard(group, |it| it.replica().is_verified()) == Some(true);
+    let is_verified = |group| host.with_shard(group, |it| it.replica().status().is_verified()) == Some(true);
     let groups = Vec::from_iter(host.placement().groups_on(host.id().0));
     groups.is_empty() || (host.placement().copies() > 1 && groups.into_iter().any(is_verified))
 }
@@ -218,6 +219,7 @@ pub(super) fn apply_placement_alone(host: &impl Host, shard: &mut Shard, placeme
 }
 
 fn apply_placement(host: &impl Host, shard: &mut Shard, placement: &Placement, home: Option<&Node>, zones: Zones) {
+    shard.set_cluster_version(placement.cluster_version);
     apply_splits(host, shard, placement);
     let awaits_id = host.desk().is_in_wrong_cluster(placement);
     let Some((group, home)) = placed_as(placement, shard.number()).zip(home) else {
@@ -225,13 +227,16 @@ fn apply_placement(host: &impl Host, shard: &mut Shard, placement: &Placement, h
         return shard.set_mandate(host.now(), mandate, awaits_id);
     };
     let placed = placement.group(group);
-    let former_lease = shard.replica().stored_lease().max(shard.replica().config().lease);
+    let former_lease = shard.replica().status().stored_lease().max(shard.replica().config().lease);
     shard.configure(protocol_config(placement, shard.number(), former_lease));
     shard.configure_feed(feed_setting(placement, shard.number()));
-    shard.set_cluster_version(placement.cluster_version);
     if shard.number() != META_GROUP {
         let (patterns, users) = (placement.settings.durable_keys.as_str().to_owned(), placement.users.durable_names());
-        shard.set_durable_rule(DurableRule { version: placement.durable_keys_version, patterns, users });
+        let (version, is_remote) = (placement.durable_keys_version, placement.settings.is_remote());
+        shard.set_durable_rule(DurableRule { version, patterns, users, is_remote });
+        shard.set_role(edkv_cluster::role::order_for(placement, group));
+        shard.set_ancestry(placement.settings.regions.is_heir());
+        shard.set_standby(placement.settings.regions.standby.map(|standby| standby.link));
         shard.configure_feed_keys(feed_keys(placement));
         shard.want_events(placement.settings.notify_keyspace_events);
     }
@@ -256,9 +261,10 @@ pub(crate) fn feed_keys(placement: &Placement) -> FeedKeys {
     FeedKeys { prefixes: Prefixes::new(placement.settings.feed_keys.prefixes()), version: placement.version }
 }
 
-/// The setting for the feed of `group`. The meta group has no feed.
+/// The setting for the feed of `group`. The meta group has no feed, and nor has a copy of another cluster.
 pub(crate) fn feed_setting(placement: &Placement, group: u32) -> FeedSetting {
-    let keep = if group == META_GROUP { 0 } else { placement.settings.feed.keep };
+    let has_none = group == META_GROUP || placement.settings.regions.is_copy();
+    let keep = if has_none { 0 } else { placement.settings.feed.keep };
     FeedSetting { keep, version: placement.version }
 }
 
@@ -284,6 +290,7 @@ fn protocol_config(placement: &Placement, group: u32, former_lease: Duration) ->
         heartbeat: timing.heartbeat_interval(),
         stagger: timing.lease / 4,
         write_off_after: placement.settings.write_off_after,
+        trusts_disks: !placement.settings.volume_rollbacks.are_possible(),
         window: Window { age: window.age, entries: window.entries, bytes: window.bytes },
         ..Config::default()
     }

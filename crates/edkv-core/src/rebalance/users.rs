@@ -5,6 +5,7 @@ use edkv_cluster::{AdminOp, OrderName};
 use serde::{Deserialize, Serialize};
 
 use super::{Host, Outcome, submit_admin_op};
+use crate::replica::Shard;
 
 /// What the meta group has made of a change of the users.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +40,10 @@ pub fn submit_users(host: &impl Host, change: &UsersChange, name: OrderName) -> 
 }
 
 /// Whether the local replica of `shard` has committed this version of the rule that names the durable users. No later
-/// leader of the shard can then lack the rule.
+/// leader of the shard can then lack the rule, and under `durability remote` nor can the standby.
 pub fn has_committed_rule(host: &impl Host, shard: u32, rule_version: u64) -> bool {
-    host.with_shard(shard, |it| it.store().durable_rule().version >= rule_version) == Some(true)
+    let has_it = |it: &mut Shard| {
+        it.store().durable_rule().version >= rule_version && it.remote().has_passed_on_rule(rule_version)
+    };
+    host.with_shard(shard, has_it) == Some(true)
 }

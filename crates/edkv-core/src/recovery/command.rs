@@ -8,40 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_cluster::{ClusterId, Node, Placement, RecoveryStep};
+use edkv_acl::Users;
+use edkv_cluster::{ClusterId, Placement, RecoveryStep};
 
 use super::request::{Description, Step};
-use super::returned_rules::ReturnedRules;
+use super::returned_keys::returned_keys;
+use super::rules::{LoggedRules, replace_users};
 use super::seeding::Seeding;
 use super::survey::{Nodes, Outcomes};
 use super::view::View;
-use super::{Options, Plan, Planned, Problem, QuorumStatus, Reply, Request, Seed, Source, StepError};
+use super::{Environment, Options, Plan, Planned, Problem, QuorumStatus, Seed, Source, StepError};
 use crate::bootstrap::{self, Stage};
-
-/// A shard's chunks of keys in a backup, or the error from reading them.
-pub type Chunks = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
-
-/// The command's I/O.
-#[expect(async_fn_in_trait, reason = "the command stays on one thread")]
-pub trait Environment {
-    /// Sends the requests in parallel, and returns the replies that arrive in time. A request without a reply may still
-    /// take effect, at any later time.
-    async fn call(&mut self, requests: Vec<(Node, Request)>) -> Vec<Option<Reply>>;
-    /// Like [`Self::call`], but with bootstrap requests, for nodes that may belong to no cluster.
-    async fn call_newcomers(&mut self, requests: Vec<(Node, bootstrap::Request)>) -> Vec<Option<Stage>>;
-    /// Sleeps for `span`.
-    async fn pause(&mut self, span: Duration);
-    /// The time since any fixed moment. Used only for timeouts.
-    fn elapsed(&self) -> Duration;
-    /// The time of day, which helps to [date](edkv_cluster::Founding::at) a refounding.
-    fn unix_ms(&self) -> u64;
-    /// A random number.
-    fn entropy(&mut self) -> u64;
-    /// Shows the operator what may be lost, and returns whether to continue.
-    async fn confirm(&mut self, placement: &Placement, plan: &Plan) -> bool;
-    /// Opens the operator's backup of `shard`.
-    fn backup(&mut self, shard: u32) -> Result<Chunks, String>;
-}
 
 /// What a run has done.
 #[derive(Clone, Debug)]
@@ -50,8 +27,8 @@ pub struct Progress {
     pub placement: Placement,
     /// The nodes of other clusters that have joined this one.
     pub adopted: Vec<String>,
-    /// The changes of users and settings that only those nodes knew, and that the run did not get to make again.
-    pub lost_rules: BTreeSet<String>,
+    /// The values of `durable_keys` with the patterns that only those nodes knew, if the run did not get to set them.
+    pub lost_keys: BTreeSet<String>,
     /// The groups whose new histories are serving.
     pub recovered: BTreeSet<u32>,
     /// The groups that the run may have stopped, and that do not serve yet. The run has no effect, now or later, on any
@@ -77,6 +54,8 @@ pub struct Command<E> {
     adopted: Vec<String>,
     /// The placements of the nodes that were in other clusters.
     given_up: Vec<Placement>,
+    /// The surviving users, as of the last plan that the operator agreed to.
+    agreed_users: Users,
     recovered: BTreeSet<u32>,
     pending: BTreeSet<u32>,
 }
@@ -86,13 +65,14 @@ impl<E: Environment> Command<E> {
     pub fn new(environment: E, placement: Placement, options: Options, step_timeout: Duration, wait: Duration) -> Self {
         // A replica counts as closed only once its follower lease is over.
         let step_timeout = step_timeout + 2 * placement.settings.timing.lease;
-        let (adopted, given_up, recovered, pending) = Default::default();
+        let (adopted, given_up, agreed_users, recovered, pending) = Default::default();
         Self {
             nodes: Nodes::new(environment, placement, step_timeout),
             options,
             wait,
             adopted,
             given_up,
+            agreed_users,
             recovered,
             pending,
         }
@@ -105,9 +85,9 @@ impl<E: Environment> Command<E> {
         if mutant::on("fail-without-saying-pending") {
             pending.clear();
         }
-        let lacking = |other| Vec::from_iter(ReturnedRules::of(other, &nodes.view.placement).with_consent().in_words());
-        let lost_rules = given_up.iter().filter(|_| !adopted.is_empty()).flat_map(lacking).collect();
-        let progress = Progress { placement: nodes.view.placement, adopted, lost_rules, recovered, pending };
+        let lacking = |other| Some(returned_keys(other, &nodes.view.placement)?.as_str().to_owned());
+        let lost_keys = given_up.iter().filter(|_| !adopted.is_empty()).filter_map(lacking).collect();
+        let progress = Progress { placement: nodes.view.placement, adopted, lost_keys, recovered, pending };
         match outcome {
             Err(Problem::NothingToRecover) if !progress.adopted.is_empty() => Ok(progress),
             Err(problem) => Err(Failure { problem, progress: Box::new(progress) }),
@@ -123,9 +103,10 @@ impl<E: Environment> Command<E> {
         self.given_up = self.nodes.placements_of_outsiders();
         self.adopt_outsiders().await?;
         self.await_settling().await?;
-        self.return_rules().await?;
+        self.return_keys().await?;
         self.find_empty_nodes().await;
         let plan = self.options.plan(&self.nodes.view)?;
+        self.check_users_can_be_replaced(&plan)?;
         let groups = if let Plan::Recover { groups, .. } = &plan { &groups[..] } else { &[] };
         for planned in groups.iter().filter(|planned| planned.source == Source::Backup) {
             self.nodes.environment.backup(planned.group).map(drop).map_err(Problem::Backup)?;
@@ -136,9 +117,9 @@ impl<E: Environment> Command<E> {
         if groups.is_empty() {
             return admitted;
         }
-        if groups.iter().any(|planned| planned.group == META_GROUP) {
+        if plan.refounds() {
             self.refound(&Vec::from_iter(groups.iter().map(|planned| planned.group))).await?;
-            self.return_rules().await?;
+            self.return_keys().await?;
         }
         self.recover_shards(groups.iter().filter(|planned| planned.group != META_GROUP).collect()).await?;
         self.await_voters().await;
@@ -147,13 +128,38 @@ impl<E: Environment> Command<E> {
 
     async fn confirm(&mut self, plan: &Plan) -> Result<(), Problem> {
         let Nodes { environment, view, .. } = &mut self.nodes;
-        if environment.confirm(&view.with_logged_rules(), plan).await { Ok(()) } else { Err(Problem::NotConfirmed) }
+        let mut placement = view.with_logged_rules();
+        self.agreed_users = placement.users.clone();
+        if plan.refounds() {
+            if let Some(list) = &self.options.users {
+                replace_users(&mut placement, list).map_err(|why| Problem::UsersNotReplaced(why.0))?;
+            }
+            let has_had_users = self.given_up.iter().chain([&placement]).any(|it| it.users.version > 0)
+                || LoggedRules::name_a_user(view.nodes.values());
+            if has_had_users && !environment.approve_users(&placement.users).await {
+                return Err(Problem::UsersNotApproved);
+            }
+        }
+        if environment.confirm(&placement, plan).await { Ok(()) } else { Err(Problem::NotConfirmed) }
     }
 
-    /// Takes up the rules of the placements that are given up, unless that must wait for the meta group's recovery.
-    async fn return_rules(&mut self) -> Result<(), Problem> {
+    /// Only a refounding replaces the users. An earlier run with the same list may have done that already.
+    fn check_users_can_be_replaced(&self, plan: &Plan) -> Result<(), Problem> {
+        let placement = &self.nodes.view.placement;
+        let why = match &self.options.users {
+            Some(_) if placement.cluster_version < Version::THIRD => "this cluster's version has no users",
+            Some(list) if !plan.refounds() && list.listing() != placement.users.listing() => {
+                "the meta group has not lost its quorum, so change them with `ACL SETUSER`"
+            }
+            _ => return Ok(()),
+        };
+        Err(Problem::UsersNotReplaced(why.to_owned()))
+    }
+
+    /// Takes up the durable keys of the placements that are given up, unless that must wait for the meta group's recovery.
+    async fn return_keys(&mut self) -> Result<(), Problem> {
         let must_wait = self.nodes.view.quorum_status(META_GROUP).is_stuck();
-        if must_wait { Ok(()) } else { self.nodes.return_rules(&self.given_up).await }
+        if must_wait { Ok(()) } else { self.nodes.return_keys(&self.given_up).await }
     }
 
     /// Moves the nodes that are in another cluster to this one, if the operator agrees.
@@ -172,15 +178,14 @@ impl<E: Environment> Command<E> {
             let shards = replaced.map(|it| it.shard).filter(|&group| group != META_GROUP);
             (view.name(node).to_owned(), shards.collect())
         };
-        let rules =
-            self.given_up.iter().flat_map(|it| Vec::from_iter(ReturnedRules::of(it, &view.placement).in_words()));
-        let plan = Plan::Adopt { nodes: view.outsiders.iter().map(losses).collect(), rules: rules.collect() };
+        let durable_keys = self.given_up.iter().filter_map(|it| returned_keys(it, &view.placement)).collect();
+        let plan = Plan::Adopt { nodes: view.outsiders.iter().map(losses).collect(), durable_keys };
         let steps = adoptions(&view.outsiders, &view.placement, None);
         self.confirm(&plan).await?;
-        if self.would_forget_rules() {
+        if self.would_forget_keys() {
             return self.refound_with_outsiders().await;
         }
-        self.return_rules().await?;
+        self.return_keys().await?;
         for ((node, group), outcome) in self.nodes.take_steps(steps).await {
             match outcome {
                 Some(Ok(_)) => self.adopted.push(self.nodes.view.name(node).to_owned()),
@@ -190,16 +195,16 @@ impl<E: Environment> Command<E> {
         Ok(())
     }
 
-    /// Whether only the outsiders know some rules, which the meta group cannot take up.
-    fn would_forget_rules(&self) -> bool {
+    /// Whether only the outsiders know some durable keys, which the meta group cannot take up.
+    fn would_forget_keys(&self) -> bool {
         let (view, own) = (&self.nodes.view, &self.nodes.view.placement);
-        let has_more = |other| !ReturnedRules::of(other, own).with_consent().is_empty();
+        let has_more = |other| returned_keys(other, own).is_some();
         own.cluster_version >= Version::THIRD
             && view.quorum_status(META_GROUP).is_stuck()
             && self.given_up.iter().any(has_more)
     }
 
-    /// Moves the outsiders straight to a refounded cluster, whose first placement has their rules. So they keep those
+    /// Moves the outsiders straight to a refounded cluster, whose first placement has their durable keys. So they keep those
     /// wherever the run stops.
     async fn refound_with_outsiders(&mut self) -> Result<(), Problem> {
         let outsiders = Vec::from_iter(self.nodes.view.outsiders.keys().copied());
@@ -283,11 +288,8 @@ impl<E: Environment> Command<E> {
         self.options.check_no_quorum_is_left(view, planned, stopped)?;
         let numbers = view.nodes.values().map(|node| node.numbers).max().unwrap_or(0);
         let (known, now) = (self.nodes.dates_of_others(), view.unix_ms(self.nodes.environment.unix_ms()));
-        let mut placement = view.with_logged_rules().refounded(id, numbers).replacing(&known).dated(now);
-        for other in self.given_up.iter().filter(|_| !view.joining.is_empty()) {
-            let rules = ReturnedRules::of(other, &placement).with_consent();
-            rules.write_into(&mut placement).map_err(|_| Problem::RulesNotTaken)?;
-        }
+        let placement =
+            self.with_agreed_rules(view.with_logged_rules().refounded(id, numbers).replacing(&known).dated(now))?;
         let steps = adoptions(&view.nodes, &placement, Some(view.seed(META_GROUP, id, &running)));
         self.pending.insert(META_GROUP);
         let outcomes = self.nodes.take_steps(steps).await;
@@ -302,6 +304,21 @@ impl<E: Environment> Command<E> {
             return Err(self.nodes.refusal(node, META_GROUP, error));
         }
         self.await_serving(&[META_GROUP], id).await
+    }
+
+    /// `founding`, with the users that the operator has agreed to, and the durable keys of the outsiders that it takes in.
+    fn with_agreed_rules(&self, mut founding: Placement) -> Result<Placement, Problem> {
+        match &self.options.users {
+            Some(list) => replace_users(&mut founding, list).map_err(|why| Problem::UsersNotReplaced(why.0))?,
+            None if founding.users != self.agreed_users => return Err(Problem::Changed(META_GROUP)),
+            None => {}
+        }
+        for other in self.given_up.iter().filter(|_| !self.nodes.view.joining.is_empty()) {
+            if let Some(patterns) = returned_keys(other, &founding) {
+                (founding.settings.durable_keys, founding.durable_keys_version) = (patterns, founding.version + 1);
+            }
+        }
+        Ok(founding)
     }
 
     /// Closes, seeds and opens the shards of `plan`.

@@ -11,6 +11,7 @@ use edkv_log::Disk;
 use edkv_store::Snapshot;
 use parking_lot::Mutex;
 
+use super::returned_users::ReturnedUsers;
 use super::successor::Succession;
 use super::{Seed, StepError, Successor};
 use crate::rebalance::{Host, unlisted_descendants};
@@ -30,6 +31,7 @@ pub struct Desk {
     ids_in_force: Mutex<Vec<ClusterId>>,
     version_in_force: AtomicU64,
     succession: Succession,
+    pub(super) returned_users: ReturnedUsers,
     state: Mutex<State>,
     on_work: Box<dyn Fn() + Send + Sync>,
 }
@@ -97,6 +99,7 @@ impl Desk {
             ids_in_force,
             version_in_force,
             succession,
+            returned_users: ReturnedUsers::default(),
             state,
             on_work: Box::new(on_work),
         }
@@ -137,6 +140,27 @@ impl Desk {
         self.succession.save(disk, placement)
     }
 
+    /// Finds the lists of users that the node had saved on `disk`, and that no operator has acknowledged.
+    pub fn load_returned_users(&self, disk: &dyn Disk) -> std::io::Result<()> {
+        self.returned_users.load(disk)
+    }
+
+    /// The text of each such list, by the name of its file.
+    pub fn returned_users(&self) -> BTreeMap<String, String> {
+        self.returned_users.lists()
+    }
+
+    /// How many such lists there are.
+    pub fn returned_user_lists(&self) -> usize {
+        self.returned_users.count()
+    }
+
+    /// Has the steward mark the list in the file `name` as acknowledged.
+    pub fn acknowledge_users(&self, name: &str) {
+        self.returned_users.acknowledge(name);
+        (self.on_work)();
+    }
+
     /// The ids that a client may name. A placement's ids count only once the replicas follow that placement, since they
     /// may lead a replaced history until then.
     pub fn ids(&self) -> Vec<ClusterId> {
@@ -145,7 +169,7 @@ impl Desk {
 
     /// Call when every replica has been given `placement`.
     pub fn note_in_force(&self, placement: &Placement) {
-        self.ids_in_force.lock().clone_from(&placement.ids);
+        *self.ids_in_force.lock() = placement.ids_for_clients();
         self.version_in_force.store(placement.version, std::sync::atomic::Ordering::SeqCst);
     }
 
@@ -199,7 +223,7 @@ impl Desk {
             Some(reading) => reading,
             None if before > 0 => return Err(StepError::Interrupted),
             None => {
-                let export = on_closed(host, group, run, Shard::salvage)?.ok_or(StepError::Interrupted)?;
+                let export = on_closed(host, group, run, Shard::salvage_for_seed)?.ok_or(StepError::Interrupted)?;
                 // A child that the placement lacks has slots of this group.
                 let children = unlisted_descendants(host, &host.placement(), group);
                 let mut children = children.ok_or(StepError::Interrupted)?;

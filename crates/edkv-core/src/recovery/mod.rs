@@ -13,19 +13,22 @@
 //! | `command`, `survey`, `seeding` | The command's steps. |
 //! | `view`, `plan`, `quorum_status` | What the nodes' replies show, and what is to be done about that. |
 //! | `request`, `desk` | What the command asks of a node, and the node's answers. |
-//! | `rules`, `returned_rules` | The users and durable keys that a refounding keeps, and those that return with a node. |
+//! | `rules` | The users and durable keys that a refounding keeps. |
+//! | `returned_keys`, `returned_users` | What becomes of the durable keys and the users that a returning node knows. |
 //! | `steward`, `seed` | The node's files. |
 //! | `successor` | How the machines that a refounding gave up come to stop. |
 //! | [`Life`](crate::replica::Life) | What the placement means for one replica. |
 
 mod command;
 mod desk;
+mod environment;
 #[cfg(test)]
 mod node_tests;
 mod plan;
 mod quorum_status;
 mod request;
-mod returned_rules;
+mod returned_keys;
+mod returned_users;
 mod rules;
 mod seed;
 mod seeding;
@@ -38,13 +41,14 @@ mod view;
 
 use edkv_cluster::Placement;
 
-pub use self::command::{Chunks, Command, Environment, Failure, Progress};
+pub use self::command::{Command, Failure, Progress};
 use self::desk::Adoption;
 pub use self::desk::Desk;
+pub use self::environment::{Chunks, Environment};
 pub use self::plan::{Options, Plan, Planned, Problem, Source};
 pub use self::quorum_status::{QuorumStatus, is_pending};
 pub use self::request::{Reply, Request, StepError, Strangers};
-use self::returned_rules::ReturnedRules;
+use self::returned_keys::{returned_keys, take_keys_of};
 pub use self::seed::{Seed, SeedReader, SeedWriter, remove_seed};
 pub use self::steward::Steward;
 pub use self::successor::{Charter, Successor};
@@ -65,19 +69,19 @@ pub fn follow_refounding(host: &impl Host, answers: &[Answer]) {
             && placement.is_established()
             && (placement.includes(from.0, from.1) || awaited.is_some_and(|id| placement.ids.contains(&id)))
             && may_adopt(host, &own, placement)
-            && ReturnedRules::of(&own, placement).is_empty()
+            && returned_keys(&own, placement).is_none()
     };
     if let Some(Answer { placement, .. }) = others.filter(descends).max_by_key(|it| it.placement.version) {
         _ = host.desk().queue_adoption(token, Adoption { placement: placement.clone(), from, seed: None });
     }
 }
 
-/// Makes again the changes of users and durable keys that a refounding has undone, if a member has answered with a placement
-/// that has them, and this node leads the meta group.
-pub fn take_returned_rules(host: &impl Host, answers: &[Answer]) {
+/// Adds again the patterns of durable keys that a refounding has undone, if a member has answered with a placement that
+/// has them, and this node leads the meta group.
+pub fn take_returned_keys(host: &impl Host, answers: &[Answer]) {
     let own = host.placement();
     for Answer { placement, .. } in answers.iter().filter(|it| own.node_named(&it.node).is_some()) {
-        ReturnedRules::of(placement, &own).submit(host, &own);
+        take_keys_of(host, placement);
     }
 }
 

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::{Boot, HistoryId, NodeId, Term, Time};
+use edkv_acl::{AnyCommand, Users};
 use edkv_cluster::{ClusterFile, ClusterId, Placement, RecoveryStep};
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
 use serde_bytes::ByteBuf;
 
 use super::request::{Answer, Body, Description, Step};
+use super::returned_keys::change_for;
 use super::view::View;
 use super::{Charter, Desk, Request, Seed, StepError, Steward, follow_refounding};
 use crate::bootstrap::{self, load_placement, save_placement};
-use crate::flow::Limits;
+use crate::flow::Flow;
 use crate::rebalance::{Detector, Host, Leaders, Reconciling};
 use crate::replica::{Life, Now, Output, Shard};
 
@@ -63,7 +65,7 @@ impl Node {
             steward.renew(self, &self.placement(), &replaced, |_| Ok(())).unwrap();
             for (&group, shard) in self.shards.borrow_mut().iter_mut() {
                 let mut output = Output::default();
-                shard.poll_ready(self.now(), true, &mut Limits::default(), &mut output);
+                shard.poll_ready(self.now(), true, &mut Flow::default(), &mut output);
                 output
                     .deliver(group, &mut Batch::new(), |_, _| ())
                     .into_iter()
@@ -213,6 +215,56 @@ fn a_node_follows_only_a_refounding_that_has_worked_and_that_holds_all_that_it_k
         follow_refounding(&node, &[bootstrap::Answer { node: "a0".into(), placement, peer: String::new() }]);
         node.work();
         assert_eq!(node.placement().cluster_id == RUN, is_established && !knows_more);
+    }
+}
+
+/// The next version of `placement`, which has the users of `listing`.
+fn with_users(placement: &Placement, listing: &str) -> Placement {
+    let users = placement
+        .users
+        .replaced_by(&Users::from_listing(listing, &AnyCommand).unwrap(), placement.version + 2)
+        .unwrap();
+    Placement { version: placement.version + 1, cluster_version: edkv_wire::Version::THIRD, users, ..placement.clone() }
+}
+
+/// A node that had the placement `known`, and has joined the cluster of `own`. That has taken what it takes from the node.
+fn returned_to(own: &mut Placement, known: &Placement) -> Node {
+    if let Some(change) = change_for(known, own) {
+        *own = own.apply(&change).unwrap().unwrap();
+    }
+    let node = Node::new();
+    node.learn(known.clone());
+    let (token, version) = (node.desk().token(), known.version);
+    assert_eq!(node.take(Step::Adopt { token, version, placement: own.clone().into(), seed: None }), Ok(()));
+    node
+}
+
+/// Whichever node returns first, the deleted user is never there, and each node keeps what it knew.
+#[test]
+fn a_user_that_one_returning_node_brought_back_is_deleted_by_the_next() {
+    let shared = with_users(&Node::new().placement(), "user maps on >pw");
+    let mut made = with_users(&shared, "user maps on >pw\nuser eve on >pw");
+    (made.settings.durable_keys, made.durable_keys_version) = ("trip:*".parse().unwrap(), made.users.version);
+    let deleted = with_users(&made, "user maps off >pw");
+    for order in [[&made, &deleted], [&deleted, &made]] {
+        let mut own = shared.refounded(RUN, 1);
+        for known in order {
+            let node = returned_to(&mut own, known);
+            assert!(own.users.get("eve").is_none(), "the deleted user stays");
+            assert_eq!([&own.users, &node.placement().users], [&shared.users; 2]);
+            assert_eq!(own.settings.durable_keys.as_str(), "trip:*");
+            assert_eq!(Vec::from_iter(node.desk().returned_users().into_values()), [known.users.listing()]);
+        }
+    }
+}
+
+#[test]
+fn a_returning_node_saves_no_users_that_the_cluster_has_or_once_had() {
+    let old = with_users(&Node::new().placement(), "user eve on >pw");
+    let shared = with_users(&old, "user maps on >pw");
+    for known in [&old, &shared, &with_users(&shared, "user ann on >pw")] {
+        let mut own = with_users(&shared.refounded(RUN, 1), "user ann on >pw");
+        assert_eq!(returned_to(&mut own, known).desk().returned_user_lists(), 0);
     }
 }
 

@@ -3,7 +3,8 @@
 use edkv_wire::META_GROUP;
 use std::collections::BTreeSet;
 
-use edkv_cluster::{ClusterId, History};
+use edkv_acl::Users;
+use edkv_cluster::{ClusterId, History, KeyPatterns};
 use edkv_wire::status::ReplicaStatus;
 
 use super::StepError;
@@ -29,6 +30,8 @@ pub struct Options {
     pub ruled_out: BTreeSet<String>,
     /// The ids of silent nodes whose synced puts the operator gives up.
     pub given_up: BTreeSet<String>,
+    /// The users with which a refounded cluster goes on, in place of those that have survived.
+    pub users: Option<Users>,
 }
 
 /// Where a new history's keys come from.
@@ -50,8 +53,8 @@ pub enum Plan {
     Adopt {
         /// Each node, with the shards whose keys it will set aside.
         nodes: Vec<(String, Vec<u32>)>,
-        /// The changes of users and settings that only those nodes know of, and that are made again.
-        rules: BTreeSet<String>,
+        /// What `durable_keys` becomes, for each of their clusters that knows further patterns.
+        durable_keys: Vec<KeyPatterns>,
     },
     /// No group changes. Empty nodes get the cluster's id.
     Admit,
@@ -96,8 +99,12 @@ pub enum Problem {
     MayHaveMoved(u32, Vec<String>),
     /// The nodes with these ids do not answer, and may hold the only copy of synced puts of these groups.
     MayHoldMore(BTreeSet<String>, BTreeSet<u32>),
-    /// The meta group did not commit the users and settings that a node of another cluster knows.
-    RulesNotTaken,
+    /// The meta group did not commit the durable keys that a node of another cluster knows.
+    KeysNotTaken,
+    /// The operator has neither approved nor replaced the users with which a refounded cluster would go on.
+    UsersNotApproved,
+    /// The operator's list cannot replace the users, for this reason.
+    UsersNotReplaced(String),
     /// An earlier recovery has replaced the cluster with the one that has this id. This node was in it, and does not answer.
     Superseded(ClusterId, String),
     /// The operator named a shard that does not exist.
@@ -136,6 +143,13 @@ pub enum Problem {
     Step(u32, String, Option<StepError>),
     /// The group's new history does not serve yet.
     NotServing(u32),
+}
+
+impl Plan {
+    /// Whether the meta group is among the groups to recover.
+    pub fn refounds(&self) -> bool {
+        matches!(self, Self::Recover { groups, .. } if groups.iter().any(|planned| planned.group == META_GROUP))
+    }
 }
 
 impl Planned {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::desk::Adoption;
-use super::returned_rules::ReturnedRules;
+use super::returned_keys::take_keys_of;
 use super::rules::LoggedRules;
 use super::{Seed, Successor, known_version, may_adopt};
 use crate::rebalance::{Host, submit_recovery_step, unlisted_descendants};
@@ -32,7 +32,7 @@ pub struct Request {
 pub(super) enum Body {
     /// Asks for a [`Description`]. Holds the version of each cluster's placement that the command has.
     Describe(BTreeMap<ClusterId, u64>),
-    /// Gives the node a later placement of its cluster, or another cluster's, whose [rules](ReturnedRules) it is to take up.
+    /// Gives the node a later placement of its cluster, or another cluster's, whose [durable keys](take_keys_of) it is to take up.
     Learn(Box<Placement>),
     /// Steps to take, each with its group.
     Steps(Vec<(u32, Step)>),
@@ -182,7 +182,7 @@ impl Request {
                 Answer::Description(Box::new(Description { strangers: strangers(), ..described }))
             }
             Body::Learn(later) => {
-                ReturnedRules::of(later, &placement).with_consent().submit(host, &placement);
+                take_keys_of(host, later);
                 placement.replaced_by(Placement::clone(later)).into_iter().for_each(|later| host.learn(later));
                 Answer::Steps(Vec::new())
             }
@@ -276,7 +276,7 @@ fn describe(host: &impl Host, placement: &Placement, known: &BTreeMap<ClusterId,
             description.closed.extend(shard.closed_by(host.now()).map(|run| (group, run)));
             let numbers = shard.replica().membership().members().iter().map(|member| member.id.0.saturating_add(1));
             description.numbers = numbers.fold(description.numbers, u32::max);
-            description.lease = description.lease.max(shard.replica().stored_lease());
+            description.lease = description.lease.max(shard.replica().status().stored_lease());
         });
     }
     description

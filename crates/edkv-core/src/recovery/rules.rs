@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use edkv_acl::{Users, UsersChange};
-use edkv_cluster::{KeyPatterns, Placement};
+use edkv_acl::{BadRule, Users, UsersChange};
+use edkv_cluster::{Durability, KeyPatterns, Placement};
+use edkv_store::DurableRule;
 use edkv_wire::{META_GROUP, Version};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ pub(super) struct LoggedRules {
     version: u64,
     patterns: String,
     durable_users: String,
+    #[serde(default)]
+    is_remote: bool,
     /// Only the meta group's log has any.
     users: Users,
 }
@@ -36,23 +39,32 @@ impl LoggedRules {
                 version,
                 patterns: settings.durable_keys.as_str().into(),
                 durable_users: users.durable_names(),
+                is_remote: settings.is_remote(),
                 users,
             }
         } else {
-            let rule = replica.store().durable_rule().clone();
-            Self { version: rule.version, patterns: rule.patterns, durable_users: rule.users, users: Users::default() }
+            let DurableRule { version, patterns, users, is_remote } = replica.store().durable_rule().clone();
+            Self { version, patterns, durable_users: users, is_remote, users: Users::default() }
         };
         (logged.version > placement.durable_keys_version || logged.users.version > placement.users.version)
             .then_some(logged)
     }
 
+    fn shown_by<'a>(nodes: impl Iterator<Item = &'a Description>) -> Vec<Self> {
+        let texts = nodes.flat_map(|node| &node.replicas).filter_map(|it| it.logged_rules.as_deref());
+        BTreeSet::from_iter(texts).into_iter().filter_map(|text| serde_json::from_str(text).ok()).collect()
+    }
+
     /// `placement`, with any later users and rule for durable keys that the logs of its `nodes` hold.
     pub(super) fn added_to<'a>(placement: &Placement, nodes: impl Iterator<Item = &'a Description>) -> Placement {
-        let texts = nodes.flat_map(|node| &node.replicas).filter_map(|it| it.logged_rules.as_deref());
-        let logged = BTreeSet::from_iter(texts).into_iter().filter_map(|text| serde_json::from_str(text).ok());
         let mut placement = placement.clone();
-        Self::add_all(&Vec::from_iter(logged), &mut placement);
+        Self::add_all(&Self::shown_by(nodes), &mut placement);
         placement
+    }
+
+    /// Whether a log of `nodes` names a durable user. A shard's log may do so although no list of users has survived.
+    pub(super) fn name_a_user<'a>(nodes: impl Iterator<Item = &'a Description>) -> bool {
+        Self::shown_by(nodes).iter().any(|it| !it.durable_users.is_empty())
     }
 
     /// Gives `placement` the latest users among `logged`. Every key and user that a later rule makes durable becomes so too.
@@ -69,7 +81,14 @@ impl LoggedRules {
     }
 
     fn add_to(&self, placement: &mut Placement) {
-        let Placement { settings, users, durable_keys_version, .. } = placement;
+        let Placement { settings, users, durable_keys_version, cluster_version, .. } = placement;
+        if self.is_remote {
+            // The shards' own rule must go on outranking that of a placement which cannot have the setting.
+            if *cluster_version < Version::FOURTH {
+                return;
+            }
+            settings.durability = Durability::Remote;
+        }
         settings.durable_keys = united_patterns(&self.patterns, &settings.durable_keys);
         let names = || self.durable_users.split_whitespace();
         let made_durable = |name: &str| {
@@ -88,6 +107,21 @@ impl LoggedRules {
             *durable_keys_version = self.version;
         }
     }
+}
+
+/// Whether `other` is of another cluster than `own`, and made the change with this `number` after the two had parted.
+pub(super) fn is_news_to(own: &Placement, other: &Placement, number: u64) -> bool {
+    // A change's number is one more than the placement version that made it.
+    let is_later = |shared: u64| number > shared.saturating_add(1);
+    other.cluster_id != own.cluster_id && own.last_version_shared_with(other).is_some_and(is_later)
+}
+
+/// Gives `founding`, the first placement of a new cluster, the operator's list of users.
+pub(super) fn replace_users(founding: &mut Placement, list: &Users) -> Result<(), BadRule> {
+    founding.users = founding.users.replaced_by(list, founding.version + 1)?;
+    // The shards may have logged other durable users, even if the list that is replaced named the same.
+    founding.durable_keys_version = founding.users.version;
+    Ok(())
 }
 
 /// The patterns of both rules, or only the `later` ones if together they are over the setting's limit.

@@ -3,9 +3,9 @@
 //! A seed is inert. It changes no replica, so a run of `edkv recover` can be given up at any step, and the next run finds
 //! the closed history as it was.
 //!
-//! The file `seed-GROUP` is a series of [`framing`] frames: a header, chunks of keys, and an end.
+//! The file `seed-GROUP` is a [file of keys](crate::backup::key_file), as a backup is.
 
-use std::io;
+use std::io::{self, Read};
 use std::ops::RangeInclusive;
 
 use ed_raft::{Config, HistoryId, NodeId, Stored, Term};
@@ -14,7 +14,7 @@ use edkv_log::{Disk, File, TempFile};
 use edkv_store::Store;
 use serde::{Deserialize, Serialize};
 
-use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
+use crate::backup::key_file::{KeyReader, KeyWriter, damage};
 
 const PREFIX: &str = "seed-";
 
@@ -30,16 +30,8 @@ pub struct Seed {
     pub voters: Vec<(NodeId, Option<u64>)>,
 }
 
-/// The order of the variants is part of the format on disk.
-#[derive(Serialize, Deserialize)]
-enum Frame {
-    /// The seed, and the last known loss of data of the disk that stores it.
-    Header(Seed, Option<u64>),
-    Keys(#[serde(with = "serde_bytes")] Vec<u8>),
-    End {
-        chunks: u64,
-    },
-}
+/// The head of a seed's file: the seed, and the last known loss of data of the disk that stores it.
+type Head = (Seed, Option<u64>);
 
 impl Seed {
     /// The incarnation of the disk for which the seed admits `node`.
@@ -49,53 +41,33 @@ impl Seed {
 }
 
 /// Writes a seed's file, which appears under its name only when it is complete and flushed.
-pub struct SeedWriter {
-    temp_file: TempFile,
-    file: Box<dyn File>,
-    length: u64,
-    chunks: u64,
-}
+pub struct SeedWriter(KeyWriter);
 
 impl SeedWriter {
     /// Begins the seed of `group`, on a disk whose last known loss of data is `loss`.
     pub fn create(disk: &dyn Disk, group: u32, seed: &Seed, loss: Option<u64>) -> io::Result<Self> {
-        let temp_file = TempFile::new(&name_of(group));
-        let mut writer = Self { file: temp_file.create(disk)?, temp_file, length: 0, chunks: 0 };
-        writer.put(&Frame::Header(seed.clone(), loss))?;
-        Ok(writer)
+        KeyWriter::create(disk, &name_of(group), Vec::new(), (seed, loss)).map(Self)
     }
 
     /// Adds a chunk of keys. Each is flushed, so that the log's flushes never wait behind much.
     pub fn write(&mut self, chunk: Vec<u8>) -> io::Result<()> {
-        self.chunks += 1;
-        self.put(&Frame::Keys(chunk))?;
-        self.file.sync()
+        self.0.write(chunk)?;
+        self.0.file().sync()
     }
 
     /// Makes the seed durable, in place of any earlier seed of the group.
-    pub fn finish(mut self, disk: &dyn Disk) -> io::Result<()> {
-        self.put(&Frame::End { chunks: self.chunks })?;
-        self.temp_file.publish(disk, &*self.file)
-    }
-
-    fn put(&mut self, frame: &Frame) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        framing::encode(frame, &mut bytes);
-        self.file.write_at(self.length, &bytes)?;
-        self.length += bytes.len() as u64;
-        Ok(())
+    pub fn finish(self, disk: &dyn Disk) -> io::Result<()> {
+        self.0.finish(disk)
     }
 }
 
 /// Reads a seed's file. Damage is an error of the kind `InvalidData`.
 pub struct SeedReader {
-    frames: Frames,
-    seed: Seed,
-    loss: Option<u64>,
+    keys: KeyReader<Cursor, Head>,
     slots: Option<RangeInclusive<u16>>,
 }
 
-struct Frames {
+struct Cursor {
     file: Box<dyn File>,
     offset: u64,
 }
@@ -103,12 +75,11 @@ struct Frames {
 impl SeedReader {
     /// Opens the seed of `group`, if the disk has one.
     pub fn open(disk: &dyn Disk, group: u32) -> io::Result<Option<Self>> {
-        let mut frames = match disk.open(&name_of(group)) {
+        let cursor = match disk.open(&name_of(group)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            opened => Frames { file: opened?, offset: 0 },
+            opened => Cursor { file: opened?, offset: 0 },
         };
-        let Frame::Header(seed, loss) = frames.next()? else { return Err(damage("it has no header")) };
-        Ok(Some(Self { frames, seed, loss, slots: None }))
+        Ok(Some(Self { keys: KeyReader::new(cursor).map_err(unsupported_as_damage)?, slots: None }))
     }
 
     /// Leaves out the keys of other slots. The seed may be from before a split.
@@ -118,42 +89,26 @@ impl SeedReader {
 
     /// The history that the seed begins.
     pub fn history(&self) -> ClusterId {
-        self.seed.history
+        self.keys.head.0.history
     }
 
     /// Loads the keys into the empty `store`, and returns the protocol's state for `node`.
     pub(crate) fn load(mut self, node: NodeId, config: &Config, store: &mut Store) -> io::Result<Stored> {
-        let mut loaded = 0;
-        loop {
-            match self.frames.next()? {
-                Frame::Keys(chunk) => store.load_chunk(&chunk).map_err(damage)?,
-                Frame::End { chunks } if chunks == loaded => break,
-                Frame::End { .. } | Frame::Header(..) => return Err(damage("some of it is missing")),
-            }
-            loaded += 1;
+        while let Some(chunk) = self.keys.next_chunk().map_err(unsupported_as_damage)? {
+            store.load_chunk(&chunk).map_err(damage)?;
         }
         self.slots.into_iter().for_each(|slots| store.keep_slots(slots));
-        let Seed { history, term, voters } = self.seed;
-        Ok(Stored::seeded(HistoryId(history.0), term, &voters, node, self.loss, config.lease))
+        let (Seed { history, term, voters }, loss) = self.keys.head;
+        Ok(Stored::seeded(HistoryId(history.0), term, &voters, node, loss, config.lease))
     }
 }
 
-impl Frames {
-    fn next(&mut self) -> io::Result<Frame> {
-        let bad = |bad: BadFrame| damage(bad);
-        let header = self.read(HEADER_BYTES)?.try_into().expect("it has that length");
-        let header = Header::decode(header, 2 * edkv_store::MAX_EFFECT_BYTES).map_err(bad)?;
-        header.decode_body(&self.read(header.body_bytes)?).map_err(bad)
-    }
-
-    fn read(&mut self, length: usize) -> io::Result<Vec<u8>> {
-        if self.offset + length as u64 > self.file.size()? {
-            return Err(damage("it is cut short"));
-        }
-        let mut bytes = vec![0; length];
-        self.file.read_at(self.offset, &mut bytes)?;
+impl Read for Cursor {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let length = self.file.size()?.saturating_sub(self.offset).min(bytes.len() as u64) as usize;
+        self.file.read_at(self.offset, &mut bytes[..length])?;
         self.offset += length as u64;
-        Ok(bytes)
+        Ok(length)
     }
 }
 
@@ -176,8 +131,9 @@ fn name_of(group: u32) -> String {
     format!("{PREFIX}{group}")
 }
 
-fn damage(why: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
+/// A seed has no version, so a frame that cannot be decoded is damaged.
+fn unsupported_as_damage(error: io::Error) -> io::Error {
+    if error.kind() == io::ErrorKind::Unsupported { damage(error) } else { error }
 }
 
 #[cfg(test)]

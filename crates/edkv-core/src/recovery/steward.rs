@@ -15,7 +15,7 @@ use super::desk::{Adoption, Parcel};
 use super::seed::{SeedReader, SeedWriter, remove_seed, seeded_groups};
 use super::{StepError, known_version};
 use crate::bootstrap::save_adoption;
-use crate::rebalance::{Host, restart_replica};
+use crate::rebalance::{Host, last_logged_placement, restart_replica};
 use crate::replica::{Export, Life, Mandate, Shard};
 
 /// The files of one node's recoveries.
@@ -53,6 +53,7 @@ impl Steward {
     /// the node has adopted and saved, if any.
     pub fn serve_desk(&mut self, host: &impl Host, reserve: &dyn Disk) -> io::Result<Option<Arc<Placement>>> {
         host.desk().save_successor(reserve, &host.placement())?;
+        host.desk().returned_users.save_acknowledgements(reserve)?;
         for parcel in host.desk().take_parcels() {
             let (group, seed, is_last) = (parcel.group, parcel.seed.clone(), parcel.is_last);
             let outcome = match self.store(host, parcel) {
@@ -157,6 +158,10 @@ impl Steward {
         if from != (own.cluster_id, known_version(host, &own)) {
             return Ok(None);
         }
+        // The meta group's log may have later users than the placement, and is about to be replaced too.
+        let logged = host.with_shard(META_GROUP, last_logged_placement).flatten();
+        let logged = logged.filter(|it| it.cluster_id == own.cluster_id && it.users.version > own.users.version);
+        host.desk().returned_users.set_aside(reserve, logged.as_ref().unwrap_or(&own), &placement)?;
         // Finalizing cannot be undone, even if the lost meta group took the record of it along.
         placement.cluster_version = placement.cluster_version.max(own.cluster_version);
         if let Some(seed) = seed {

@@ -7,7 +7,7 @@ use edkv_cluster::{ClusterId, Placement};
 use edkv_wire::META_GROUP;
 
 use super::request::{Answer, Body, Description, Request, Step};
-use super::returned_rules::ReturnedRules;
+use super::returned_keys::returned_keys;
 use super::rules::LoggedRules;
 use super::view::View;
 use super::{Environment, Problem, StepError};
@@ -117,13 +117,15 @@ impl<E: Environment> Nodes<E> {
         self.others.values().filter_map(with_rules).collect()
     }
 
-    /// Has the meta group take up the [rules](ReturnedRules) of each of `others`, and waits until that is durable.
-    pub(super) async fn return_rules(&mut self, others: &[Placement]) -> Result<(), Problem> {
+    /// Has the meta group take up the [durable keys](returned_keys) of each of `others`, and waits until that is durable.
+    pub(super) async fn return_keys(&mut self, others: &[Placement]) -> Result<(), Problem> {
         for other in others {
             let deadline = self.environment.elapsed() + self.step_timeout;
-            while !ReturnedRules::of(other, &self.view.placement).with_consent().is_empty() {
+            // A node of 0.1.0 would merge any users that it is given.
+            let other = Placement { users: Default::default(), ..other.clone() };
+            while returned_keys(&other, &self.view.placement).is_some() {
                 if self.environment.elapsed() >= deadline {
-                    return Err(Problem::RulesNotTaken);
+                    return Err(Problem::KeysNotTaken);
                 }
                 let holders = self.view.nodes_of(META_GROUP).into_iter();
                 self.call(holders.map(|node| (node, Body::Learn(Box::new(other.clone())))).collect()).await;

@@ -1,8 +1,10 @@
 //! What the command plans, given what the nodes say. `edkv-sim cluster` runs the command against real replicas.
 
-use edkv_cluster::{ClusterFile, ClusterId, History, Placement};
-use edkv_wire::META_GROUP;
+use edkv_cluster::role::order_for;
+use edkv_cluster::{ClusterFile, ClusterId, History, Placement, RecoveryStep};
+use edkv_wire::standby::{Role, RoleId, RoleOrder};
 use edkv_wire::status::{LifeStatus, ReplicaStatus};
+use edkv_wire::{META_GROUP, Version};
 
 use super::request::Description;
 use super::view::View;
@@ -114,4 +116,22 @@ fn a_recovery_without_the_meta_group_asks_about_silent_nodes_that_could_be_a_quo
     assert_eq!(unseen(&["c0"], Some("#6"), &[]), ["#6"]);
     assert!(unseen(&["c0", "c1"], None, &[]).is_empty(), "one zone is no quorum");
     assert!(unseen(&["c0", "a1"], None, &["a1"]).is_empty());
+}
+
+#[test]
+fn a_shard_that_starts_empty_is_stopped_if_only_another_shards_replica_knows_of_a_role() {
+    let node = "[[node]]\nid = 'a0'\nzone = 'a'\nclient = 'a0:1'\npeer = 'a0:2'\n";
+    let file: ClusterFile = format!("name = 't'\nshards = 2\nreplicas = 1\n{node}").parse().unwrap();
+    let role_of_second = |role_order| {
+        let mut view = View::new(Placement { cluster_version: Version::FOURTH, ..Placement::initial(&file) });
+        let replicas = vec![ReplicaStatus { role_order, ..replica(0, 1) }];
+        view.nodes.insert(0, Description { replicas, ..Description::default() });
+        let (refounded, id) = (view.with_logged_rules().refounded(ClusterId(8), 1), ClusterId(9));
+        let close = RecoveryStep::Close { id, shards: vec![(1, refounded.group(1).history)] };
+        let closed = refounded.after(&close).unwrap().unwrap();
+        Role::under(order_for(&closed.after(&RecoveryStep::Open { id, shards: vec![1] }).unwrap().unwrap(), 1))
+    };
+    let [id, first_history] = [5, 1].map(RoleId::from_entropy);
+    assert_eq!(role_of_second(None), Role::Primary);
+    assert_eq!(role_of_second(Some(RoleOrder { version: 4, role: Role::COPYING, id, first_history })), Role::Stopped);
 }

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ed_raft::{NodeId, Term};
 use edkv_cluster::{ClusterId, Placement};
-use edkv_wire::META_GROUP;
+use edkv_wire::standby::{Role, RoleOrder};
 use edkv_wire::status::{LifeStatus, ReplicaStatus};
+use edkv_wire::{META_GROUP, Version};
 
 use super::request::Description;
 use super::rules::LoggedRules;
@@ -53,8 +54,16 @@ impl View {
     }
 
     /// The placement, with any later users and rule for durable keys that a replica's log holds.
+    ///
+    /// If a replica has a role and the placement is from before the first, the cluster is stopped. A shard that starts empty,
+    /// or from a backup, would otherwise be a primary. The stop yields to every order that a shard has logged.
     pub(super) fn with_logged_rules(&self) -> Placement {
-        LoggedRules::added_to(&self.placement, self.nodes.values())
+        let mut placement = LoggedRules::added_to(&self.placement, self.nodes.values());
+        if placement.settings.role.is_none() && placement.cluster_version >= Version::FOURTH {
+            let logged = self.nodes.values().flat_map(|node| &node.replicas).find_map(|it| it.role_order);
+            placement.settings.role = logged.map(|order| RoleOrder { version: 1, role: Role::Stopped, ..order });
+        }
+        placement
     }
 
     pub(super) fn groups(&self) -> impl Iterator<Item = u32> {

@@ -144,14 +144,14 @@ impl Attachments {
             && let Some(exchange) = leader.seen.update(&mut leader.ticket)
             && !mutant::on("forget-the-nodes-grants")
         {
-            replica.renew_attachment(exchange.at.time, exchange.theirs.time);
+            replica.shared_lease().renew_attachment(exchange.at.time, exchange.theirs.time);
             clock.hear_node(replica, leader.id, leader.clock, &exchange);
         }
         for follower in self.followers.iter_mut().filter(|it| it.ticket.has_news()) {
             if let Some(exchange) = follower.seen.update(&mut follower.ticket)
                 && let Some(((incarnation, report), sent)) = follower.accepted.zip(exchange.echo)
             {
-                replica.note_grant(exchange.at.time, (follower.id, incarnation), sent, follower.lease);
+                replica.shared_lease().note_grant(exchange.at.time, (follower.id, incarnation), sent, follower.lease);
                 clock.hear_node(replica, follower.id, report, &exchange);
                 let has_limits = self.node.as_ref().is_some_and(|(_, shard)| *shard != edkv_wire::META_GROUP);
                 reports.hear_node(exchange.at.time, replica, follower.id, exchange.shortage, has_limits);
@@ -159,14 +159,17 @@ impl Attachments {
                     leading.sender.note_contact(follower.id, exchange.unbroken_since..sent, follower.lease);
                 }
             }
-            replica.set_contact(follower.id, follower.contact());
+            replica.shared_lease().set_contact(follower.id, follower.contact());
         }
     }
 
     /// Ends the tickets that no longer fit the replica's role, and makes a leader's offers. Call this after every step
     /// of the protocol. `may_follow` is whether the shard could do without a follower's timers.
     pub(super) fn review(&mut self, now: Time, replica: &mut Replica, may_follow: impl FnOnce() -> bool) {
-        if self.leader.as_ref().is_some_and(|it| it.seen.has_ended || !replica.may_stay_attached(now) || !may_follow())
+        if self
+            .leader
+            .as_ref()
+            .is_some_and(|it| it.seen.has_ended || !replica.shared_lease().may_stay_attached(now) || !may_follow())
         {
             self.detach(replica);
         }
@@ -178,11 +181,13 @@ impl Attachments {
         if last != self.written.0 {
             self.written = (last, now);
         }
-        if replica.is_asleep() || (now - self.written.1 >= lease * LEASES_IDLE && replica.is_all_committed()) {
+        if replica.status().is_asleep()
+            || (now - self.written.1 >= lease * LEASES_IDLE && replica.log().is_all_committed())
+        {
             self.idle_at = Some(now);
         }
         if !leases.covers_busy_shards() && self.idle_at.is_none_or(|at| now - at > lease * LEASES_AWAKE) {
-            return self.followers.drain(..).for_each(|it| replica.set_contact(it.id, Contact::Direct));
+            return self.followers.drain(..).for_each(|it| replica.shared_lease().set_contact(it.id, Contact::Direct));
         }
         let membership = replica.membership();
         self.followers.retain(|it| !it.seen.has_ended && it.lease == lease && membership.member(it.id).is_some());
@@ -192,7 +197,7 @@ impl Attachments {
                 let ((mut ticket, offer), mut seen) = (leases.offer(*shard, id, lease), Seen::default());
                 seen.update(&mut ticket);
                 let follower = Follower { ticket, id, offer, lease, accepted: None, seen };
-                replica.set_contact(id, follower.contact());
+                replica.shared_lease().set_contact(id, follower.contact());
                 self.followers.push(follower);
             }
         }
@@ -200,11 +205,12 @@ impl Attachments {
 
     /// Has a replica with no leader wait for its turn to campaign. Call this before a tick.
     pub(super) fn pace_campaign(&mut self, now: Time, replica: &mut Replica) {
-        if let Some((leases, _)) = self.node.as_ref().filter(|_| replica.is_retry_due(now)) {
+        let needs_turn = replica.status().is_retry_due(now) && !replica.status().is_retry_held(now);
+        if let Some((leases, _)) = self.node.as_ref().filter(|_| needs_turn) {
             let turn = self.retry_at.take().unwrap_or_else(|| leases.book_retry(now));
             if turn > now {
                 self.retry_at = Some(turn);
-                replica.put_off_retry(turn);
+                replica.hints().put_off_retry(turn);
             }
         }
     }
@@ -217,7 +223,7 @@ impl Attachments {
 
     fn detach(&mut self, replica: &mut Replica) {
         if let Some(leader) = self.leader.take() {
-            replica.detach(leader.ticket.end().filter(|_| !mutant::on("forget-the-nodes-grants")));
+            replica.shared_lease().detach(leader.ticket.end().filter(|_| !mutant::on("forget-the-nodes-grants")));
         }
     }
 
@@ -236,7 +242,7 @@ impl Attachments {
                 _ => {}
             }
             // The protocol forgets a follower's contact if another incarnation answers.
-            return replica.set_contact(follower.id, follower.contact());
+            return replica.shared_lease().set_contact(follower.id, follower.contact());
         }
         if let Some(leader) = self.leader.as_mut().filter(|it| it.id == sender.from) {
             leader.is_offering = report.offer == Some(leader.offer);
@@ -247,11 +253,11 @@ impl Attachments {
         }
         if let Some(((leases, shard), offer)) = self.node.as_ref().zip(report.offer)
             && may_follow
-            && replica.may_attach(now, sender, offer.lease)
+            && replica.shared_lease().may_attach(now, sender, offer.lease)
             && let Some(ticket) = leases.accept(*shard, sender.from, offer)
         {
             self.detach(replica);
-            replica.attach(offer.lease);
+            replica.shared_lease().attach(offer.lease);
             let seen = Seen { is_silent: true, ..Seen::default() };
             self.leader =
                 Some(Box::new(Leader { ticket, id: sender.from, offer, is_offering: true, clock: report.clock, seen }));

@@ -1,13 +1,15 @@
 //! Checkpoints, which let the log reclaim a shard's earlier [records](super::records).
 //!
 //! A checkpoint begins and finishes under the shard's lock, and writes a marker to the log each time. In between, the
-//! host writes the file without the lock, while the shard keeps serving.
+//! host writes the file without the lock, while the shard keeps serving. The file is a *base*, which has all keys, or an
+//! *increment*, which has those that have changed since the base.
 
 use std::borrow::Cow;
 
 use ed_raft::{Replica, Stored, Time, Write};
-use edkv_log::{CheckpointWriter, Checkpoints};
-use edkv_store::Snapshot;
+use edkv_log::{Base, CheckpointWriter, Checkpoints};
+use edkv_store::{Increment, Snapshot, Store};
+use edkv_wire::Version;
 
 use super::Mandate;
 use super::output::LogEntry;
@@ -49,21 +51,45 @@ impl Checkpointing {
 
     /// Returns the entry that ends `checkpoint`, if that is of the replica `instance`.
     pub(super) fn finish(&mut self, checkpoint: &Checkpoint, instance: u64) -> Option<LogEntry> {
-        let Checkpoint { id, size, .. } = *checkpoint;
+        let Checkpoint { id, size, base, .. } = *checkpoint;
         self.bytes = 0;
-        let entry = size.map_or(LogEntry::AbandonCheckpoint { id }, |size| LogEntry::FinishCheckpoint { id, size });
+        let entry =
+            size.map_or(LogEntry::AbandonCheckpoint { id }, |size| LogEntry::FinishCheckpoint { id, size, base });
         (checkpoint.instance == instance).then_some(entry)
     }
 }
 
-/// A snapshot of a shard's whole state, to be written without the shard's lock.
+/// The keys of a checkpoint.
+pub(super) enum Keys {
+    All(Snapshot),
+    ChangedSince(Base, Increment),
+}
+
+impl Keys {
+    /// Takes an increment of `base` if the store can give one. Otherwise checkpoint `id` is a base, and the store tracks the
+    /// changes that follow.
+    pub(super) fn of(store: &mut Store, id: u64, base: Option<Base>, version: Version) -> Self {
+        if version < Version::FOURTH {
+            store.stop_tracking();
+        } else if let Some((base, increment)) = base.and_then(|base| Some((base, store.increment(base.id())?))) {
+            return Self::ChangedSince(base, increment);
+        } else {
+            store.track_changes(id);
+        }
+        Self::All(store.snapshot())
+    }
+}
+
+/// A snapshot of a shard's state, to be written without the shard's lock.
 pub struct Checkpoint {
     shard: u32,
     instance: u64,
     id: u64,
     image: Stored,
     mandate: Option<Mandate>,
-    keys: Snapshot,
+    /// `None` once writing has begun.
+    keys: Option<Keys>,
+    base: Option<Base>,
     size: Option<u64>,
 }
 
@@ -72,22 +98,32 @@ impl Checkpoint {
         (shard, id): (u32, u64),
         instance: u64,
         mandate: Option<Mandate>,
-        (image, keys): (Stored, Snapshot),
+        (image, keys): (Stored, Keys),
     ) -> Self {
-        Self { shard, instance, id, image, mandate, keys, size: None }
+        let base = if let Keys::ChangedSince(base, _) = keys { Some(base) } else { None };
+        Self { shard, instance, id, image, mandate, keys: Some(keys), base, size: None }
+    }
+
+    /// Whether the checkpoint has only the keys that have changed since its base.
+    pub fn is_increment(&self) -> bool {
+        self.base.is_some()
     }
 
     /// Writes the first state of a seeded replica. Returns the entries that make it the replica's only record.
     pub(super) fn write_first(
         (shard, id): (u32, u64),
         mandate: Mandate,
-        state: (Stored, Snapshot),
+        (image, keys): (Stored, Snapshot),
         checkpoints: &Checkpoints,
     ) -> edkv_log::Result<Vec<LogEntry>> {
-        let mut checkpoint = Self::new((shard, id), 0, Some(mandate), state);
+        let mut checkpoint = Self::new((shard, id), 0, Some(mandate), (image, Keys::All(keys)));
         checkpoint.write(checkpoints).inspect_err(|_| checkpoints.discard(shard, id))?;
         let size = checkpoint.size.expect("it is written");
-        Ok(vec![LogEntry::Forget, LogEntry::BeginCheckpoint { id }, LogEntry::FinishCheckpoint { id, size }])
+        Ok(vec![
+            LogEntry::Forget,
+            LogEntry::BeginCheckpoint { id },
+            LogEntry::FinishCheckpoint { id, size, base: None },
+        ])
     }
 
     /// Deletes the file, which the log will never hear of. This blocks.
@@ -106,11 +142,17 @@ impl Checkpoint {
         checkpoints: &Checkpoints,
         mut after_step: impl FnMut(usize) -> edkv_log::Result<()>,
     ) -> edkv_log::Result<()> {
-        let mut file = checkpoints.create(self.shard, self.id)?;
+        let (mut file, begin, mut keys) = match self.keys.take().expect("a checkpoint is written once") {
+            Keys::All(keys) => (checkpoints.create(self.shard, self.id)?, Record::Begin, keys),
+            Keys::ChangedSince(base, increment) => {
+                let (changed, keys) = increment.open();
+                (checkpoints.create_increment(self.shard, self.id, base)?, Record::Changed(changed.into()), keys)
+            }
+        };
         let mut chunk = Vec::new();
         self.mandate.map_or(Ok(()), |mandate| put(&mut file, Record::Mandate(mandate)))?;
-        put(&mut file, Record::Begin)?;
-        while self.keys.next_chunk(&mut chunk) {
+        put(&mut file, begin)?;
+        while keys.next_chunk(&mut chunk) {
             put(&mut file, Record::Keys(Cow::Borrowed(&chunk)))?;
             after_step(chunk.len())?;
         }

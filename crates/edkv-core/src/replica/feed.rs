@@ -69,7 +69,7 @@ pub(super) struct FeedState {
     crowded_since: Option<(Time, FeedId)>,
     /// While new keys get `OOM` from this leader, the size that the feed is held to.
     held_to: Option<u64>,
-    /// By slot, the era that a consumer was last told to read for a key of that slot.
+    /// See [`Shard::located_eras`](super::Shard::located_eras).
     pub(super) located: BTreeMap<u16, u64>,
 }
 

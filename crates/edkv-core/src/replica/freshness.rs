@@ -173,8 +173,8 @@ impl Reading {
 /// Whether the keys have every surviving write up to `receipt`.
 pub(super) fn has_applied(replica: &Replica, receipt: ed_raft::Receipt) -> bool {
     match replica.committed_meta().fate(receipt) {
-        Fate::Durable => replica.last_applied() >= receipt.index,
-        Fate::Lost(cut) => replica.last_applied() >= cut.last,
+        Fate::Durable => replica.log().last_applied() >= receipt.index || mutant::on("read-past-a-deferral"),
+        Fate::Lost(cut) => replica.log().last_applied() >= cut.last,
         Fate::Open => false,
     }
 }

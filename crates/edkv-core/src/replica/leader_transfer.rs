@@ -1,7 +1,7 @@
 //! When to transfer leadership, and to whom. Leadership returns to the home node when that is safe. It also leaves a
-//! node that is stopping or drained, that is [short of disk or memory](super::gate), or that the shard is [moving](super::moving) from.
+//! node that is stopping, drained or [sick](crate::vitals), that is [short of disk or memory](super::gate), or that the shard is [moving](super::moving) from.
 
-use ed_raft::{Config, Fate, NodeId, Phase, Receipt, Refusal, Release, Replica, Term, Time};
+use ed_raft::{Body, Config, Fate, Message, NodeId, Phase, Receipt, Refusal, Release, Replica, Term, Time};
 
 use super::attachments::Attachments;
 use super::flush_check::FlushCheck;
@@ -9,9 +9,10 @@ use super::gate::Gate;
 use super::homecoming::{Homecoming, Notice};
 use super::reports::Reports;
 use super::snapshot_transfer::Sending;
-use crate::flow::{Limits, Load};
+use crate::flow::{Flow, Load};
+use crate::vitals::Ward;
 
-/// The fewest leases between one leader's attempts to hand over. [`Homecoming`] adds to that after a failure.
+/// The fewest leases between one leader's attempts to hand over, unless it is sick. [`Homecoming`] adds to that after a failure.
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
 /// A leader that must leave for a move or a drain waits this many leases for the home node, and then accepts any successor.
 const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
@@ -31,7 +32,7 @@ pub struct StopStatus {
     /// Whether the group no longer needs the replica, and the fate of every write that the replica acknowledged is
     /// known.
     pub has_retired: bool,
-    /// See [`Replica::progress`](ed_raft::Replica::progress).
+    /// See [`StatusView::progress`](ed_raft::StatusView::progress).
     pub progress: u64,
     /// The number of acknowledged writes that are not known to have committed, or were lost since the shutdown began.
     pub unconfirmed: u64,
@@ -55,6 +56,7 @@ pub(super) struct LeaderTransfer {
     /// When this replica last began a handover. The pause after it is measured in the present lease.
     last_handover: Option<Time>,
     homecoming: Homecoming,
+    pub(super) ward: Ward,
     /// The successor in this replica's latest handover.
     successor: Option<NodeId>,
     home_flush_check: FlushCheck,
@@ -71,6 +73,10 @@ pub(super) struct LeaderTransfer {
     is_quorum_leaving: bool,
     /// The last term that this replica handed over.
     handed_over: Option<Term>,
+    /// A term that this replica has released to no successor, until a voter shows that it has heard of that.
+    unheard: Option<Term>,
+    /// The term that this replica led at its last review in a shutdown, and its [progress](ed_raft::StatusView::progress) then.
+    led_while_stopping: Option<(Term, u64)>,
     /// The last write that this replica acknowledged.
     pub(super) last_write: Option<Receipt>,
 }
@@ -102,10 +108,13 @@ impl LeaderTransfer {
         if self.home.is_some_and(|old| old != home) {
             self.drain_until = Time::NEVER;
             self.homecoming = Homecoming::default();
+            if home == replica.id() {
+                self.ward.note_new_home();
+            }
         }
         // Before a restart, this replica may have lost the lead to a bad disk or link. The fault survives the restart.
         if self.home.replace(home).is_none() && home == replica.id() && replica.term() > Term(0) {
-            replica.begin_probation();
+            replica.hints().begin_probation();
         }
         replica.configure(Config { preferred: home == replica.id(), ..replica.config().clone() });
     }
@@ -118,14 +127,14 @@ impl LeaderTransfer {
     /// The new home, if heavy writers must now wait for it to take over. In an overload that follower would otherwise
     /// always have a backlog, and so never be fit. Writers wait only while waiting helps: not for a home that is
     /// silent, is on probation, needs a snapshot that has not begun, or would not be handed the lead anyway.
-    pub(super) fn drain_for_home(&mut self, gate: &Gate, sending: &Sending, limits: &Limits) -> Option<NodeId> {
+    pub(super) fn drain_for_home(&mut self, gate: &Gate, sending: &Sending, flow: &Flow) -> Option<NodeId> {
         let Gate { now, replica, .. } = *gate;
         let (home, lease) = (self.home?, replica.config().lease);
         if replica.leader() == Some(home) {
             self.drain_until = Time::ZERO;
         }
         let is_due = self.homecoming.is_due(now) && !would_be_outrun(replica, gate.reports.loads(home)[1]);
-        if !limits.pacing.is_overloaded(now)
+        if !flow.is_overloaded(now)
             || !is_due
             || !self.may_try_handover(now, replica)
             || gate.short_disk_of(home).is_some()
@@ -156,9 +165,11 @@ impl LeaderTransfer {
             // A halted replica will never learn the fate, so the shutdown reports these writes instead of waiting.
             Fate::Open => (write.index.since(committed_meta.last().index), !is_halted),
         });
+        // The end of a term that nobody has heard of is no progress, or a lone survivor would wait twice as long.
+        let last_led = self.led_while_stopping.filter(|_| self.unheard.is_some() && !is_open);
         StopStatus {
             has_retired: (is_halted || self.has_retired(replica)) && !is_open,
-            progress: replica.progress(),
+            progress: last_led.map_or(replica.status().progress(), |(_, progress)| progress),
             unconfirmed,
         }
     }
@@ -166,19 +177,23 @@ impl LeaderTransfer {
     /// Whether the group no longer needs this replica. Until it is closed, the replica also waits for a `ShutdownAck`,
     /// and for its successor to settle, so that the group does not pause.
     fn has_retired(&self, replica: &Replica) -> bool {
-        let (committed, released) = (replica.committed_meta().last(), replica.release().map(|Release(end)| end));
+        let (committed, released) =
+            (replica.committed_meta().last(), replica.status().release().map(|Release(end)| end));
         let is_succeeded = |term| committed.term > term || released.is_some_and(|end| end.term > term);
-        // A former leader claims the lead again for its tail's sake. A tail of only its settle entry has no put to save.
-        let may_stop = replica.may_stop() || (replica.has_only_settled() && replica.leader().is_none());
+        // A former leader claims the lead again for its tail's sake.
+        let has_no_claim =
+            replica.leader().is_none() && !replica.log().is_all_committed() && replica.log().has_nothing_to_save();
+        let may_stop = replica.status().may_stop() || has_no_claim;
         let is_replaced = may_stop && self.handed_over.is_none_or(is_succeeded);
         let has_waited = self.stage == Stage::Closed;
-        is_replaced || (has_waited && (may_stop || replica.is_plain_follower()))
+        self.unheard.is_none() && (is_replaced || (has_waited && (may_stop || replica.status().is_plain_follower())))
     }
 
     /// Forgets a replica that was replaced by an empty one. Returns the stage from which its shutdown continues.
     pub(super) fn reset(&mut self) -> Stage {
         let Self { home, stage, retiring_since, .. } = *self;
-        *self = Self { home, retiring_since, stand_ins: std::mem::take(&mut self.stand_ins), ..Self::default() };
+        let (stand_ins, ward) = (std::mem::take(&mut self.stand_ins), std::mem::take(&mut self.ward));
+        *self = Self { home, retiring_since, stand_ins, ward, ..Self::default() };
         stage
     }
 
@@ -198,18 +213,54 @@ impl LeaderTransfer {
         self.stage == Stage::Closed || self.is_quorum_leaving
     }
 
-    /// Whether a leader with no successor should end its term now. A settle entry may never commit, and a node that gave
-    /// up on it would exit with the term unreleased.
-    pub(super) fn should_step_down(&self, replica: &Replica) -> bool {
-        (self.is_closing() && replica.is_all_committed()) || (self.stage == Stage::Closed && replica.has_only_settled())
+    /// Whether a leader with no successor should end its term now. An entry that no client was shown may never commit.
+    /// A stopping leader that has lost its lease waits for a new one, or for the end of its term, since nobody might hear its release.
+    pub(super) fn should_step_down(&self, now: Time, replica: &Replica) -> bool {
+        if self.stage != Stage::Running && replica.serving(now) == Err(Refusal::NoLease) {
+            return false;
+        }
+        (self.is_closing() && replica.log().is_all_committed())
+            || (self.stage == Stage::Closed && replica.log().has_nothing_to_save())
+    }
+
+    /// Ends the term with no successor. If the others go on, the node stays until one of them campaigns, since a stalled
+    /// link may still hold the release.
+    pub(super) fn step_down(&mut self, now: Time, replica: &mut Replica) {
+        self.unheard = (!self.is_quorum_leaving).then(|| replica.term());
+        self.led_while_stopping = None;
+        replica.step_down(now);
+    }
+
+    /// Notes a stopping leader's term that silence has ended. The same stall may hold its release.
+    fn review_silent_end(&mut self, replica: &Replica) {
+        let term = replica.term();
+        if replica.leading().is_some() {
+            self.led_while_stopping = (self.stage != Stage::Running).then(|| (term, replica.status().progress()));
+        } else if self.led_while_stopping.is_some_and(|(led, _)| led == term) && self.handed_over != Some(term) {
+            self.unheard = Some(term);
+        }
+    }
+
+    /// Notes whether a peer's `message` shows that this replica's release has arrived, or no longer matters.
+    pub(super) fn note_message(&mut self, message: &Message) {
+        let heard = self.unheard.take_if(|&mut term| {
+            let release = if let Body::RequestVote(request) = &message.body { request.release } else { None };
+            message.header.term > term || release.is_some_and(|Release(end)| end.term >= term)
+        });
+        self.led_while_stopping.take_if(|_| heard.is_some());
     }
 
     pub(super) fn hand_over(&mut self, now: Time, replica: &mut Replica, reports: &Reports, successor: NodeId) {
         let disk_wait =
             reports.loads(successor)[1].slow_flushes().min(replica.config().lease * LEASES_FOR_A_SUCCESSORS_DISK);
-        if replica.hand_over_slowly(now, successor, disk_wait).is_ok() {
+        if replica.succession().hand_over_slowly(now, successor, disk_wait).is_ok() {
             (self.successor, self.last_handover) = (Some(successor), Some(now));
         }
+    }
+
+    /// Gives up any handover that has not released the term. That is no fault of the successor, so the next need not wait.
+    pub(super) fn cancel(&mut self, replica: &mut Replica) {
+        self.last_handover.take_if(|_| replica.succession().cancel_handover());
     }
 
     /// Notes a handover that has come as far as the release of the term.
@@ -245,8 +296,9 @@ impl LeaderTransfer {
 
     /// Notes whether the group is stopping, and since when this leader `blocks_move` or a drain.
     pub(super) fn review_group(&mut self, now: Time, replica: &Replica, blocks_move: bool) {
+        self.review_silent_end(replica);
         // When the whole cluster is stopping, the followers must receive the release before they exit.
-        self.is_quorum_leaving = replica.is_quorum_leaving(now);
+        self.is_quorum_leaving = replica.peers().is_quorum_leaving(now);
         self.blocks_move_since = blocks_move.then(|| self.blocks_move_since.unwrap_or(now));
         let blocks_drain = replica.leading().is_some() && !self.stand_ins.is_empty();
         self.leads_drained_since = blocks_drain.then(|| self.leads_drained_since.unwrap_or(now));
@@ -263,7 +315,7 @@ impl LeaderTransfer {
             return true;
         }
         let may_try = self.may_try_handover(now, replica);
-        if may_try && (gate.should_leave_for_room() || self.stand_in(gate).is_some()) {
+        if may_try && (gate.should_leave_for_room() || self.stand_in(gate).or(self.sounder_voter(gate)).is_some()) {
             return true;
         }
         let elsewhere = home.filter(|&home| home != replica.id() && may_try);
@@ -278,15 +330,24 @@ impl LeaderTransfer {
     }
 
     /// Whether this leader is at home, or cannot hand over until there is news of the home node or a pause has ended.
-    pub(super) fn keeps_the_lead(&self, gate: &Gate, attachments: &Attachments) -> bool {
+    pub(super) fn keeps_the_lead(
+        &self,
+        gate: &Gate,
+        attachments: &Attachments,
+        is_held: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let Gate { now, replica, .. } = *gate;
         let must_wait_for = |home| {
             attachments.is_silent(home)
+                || is_held(home)
+                || !self.ward.is_sound(home)
                 || !self.homecoming.is_due(now)
                 || is_catching_up(gate, home)
                 || gate.is_too_short_to_lead(home)
         };
-        self.stand_ins.is_empty() && self.home.is_none_or(|home| home == replica.id() || must_wait_for(home))
+        self.stand_ins.is_empty()
+            && !self.ward.must_leave()
+            && self.home.is_none_or(|home| home == replica.id() || must_wait_for(home))
     }
 
     /// Whether a sleeping leader keeps the lead on a report of its home that a grant has yet to confirm.
@@ -296,7 +357,7 @@ impl LeaderTransfer {
 
     /// Whether the pause after this replica's last handover is over.
     fn may_try_handover(&self, now: Time, replica: &Replica) -> bool {
-        let pause = replica.config().lease * LEASES_BETWEEN_HANDOVERS;
+        let pause = replica.config().lease * if self.ward.must_leave() { 1 } else { LEASES_BETWEEN_HANDOVERS };
         self.last_handover.is_none_or(|last| now >= last + pause)
     }
 
@@ -305,7 +366,7 @@ impl LeaderTransfer {
     pub(super) fn successor(&self, gate: &Gate) -> Option<NodeId> {
         let Gate { now, replica, .. } = *gate;
         let Self { home, stage, blocks_move_since, .. } = *self;
-        let fit = replica.successors(now);
+        let fit = replica.peers().successors(now);
         let timeout = replica.config().lease * LEASES_TO_WAIT_FOR_HOME;
         // A home that is still a learner cannot be promoted until this leader has gone.
         let is_home_voter = home.is_some_and(|home| replica.membership().is_voter(home));
@@ -314,7 +375,10 @@ impl LeaderTransfer {
         let must_leave = stage != Stage::Running || has_waited;
         let anyone = fit.iter().copied().find(has_room).filter(|_| must_leave || gate.should_leave_for_room());
         self.stand_in(gate)
-            .or(home.filter(|home| fit.contains(home) && has_room(home) && self.homecoming.is_due(now)))
+            .or(self.sounder_voter(gate))
+            .or(home.filter(|home| {
+                fit.contains(home) && has_room(home) && self.homecoming.is_due(now) && self.ward.is_sound(*home)
+            }))
             .or(anyone)
             .or(fit.first().copied().filter(|_| must_leave))
     }
@@ -323,13 +387,17 @@ impl LeaderTransfer {
     fn stand_in(&self, gate: &Gate) -> Option<NodeId> {
         let Gate { now, replica, .. } = *gate;
         self.leads_drained_since.filter(|&since| now - since >= replica.config().lease * LEASES_TO_WAIT_FOR_HOME)?;
-        replica.successors(now).into_iter().find(|&id| {
-            self.stand_ins.contains(&id)
-                && !self.is_home(id)
-                && !gate.is_too_short_to_lead(id)
-                && !is_catching_up(gate, id)
-                && !would_be_outrun(replica, gate.reports.loads(id)[1])
-        })
+        sound_successors(gate).find(|&id| self.stand_ins.contains(&id) && !self.is_home(id))
+    }
+
+    /// A successor for a leader whose node has stepped aside. Any other would only hand the lead on to a sound home.
+    fn sounder_voter(&self, gate: &Gate) -> Option<NodeId> {
+        if !self.ward.must_leave() {
+            return None;
+        }
+        let sound = Vec::from_iter(sound_successors(gate).filter(|&id| self.ward.is_sound(id)));
+        let home = self.home.filter(|home| sound.contains(home) && self.homecoming.is_due(gate.now));
+        home.or(self.ward.successor(gate.now, gate.replica.config().lease, &sound))
     }
 
     /// Whether `home` has just flushed an entry within half a lease of its commit. A successor must flush its own vote
@@ -343,6 +411,15 @@ impl LeaderTransfer {
         let second_flush = (gate.reports.loads(home)[1].slow_flushes() / 2).min(half_a_lease);
         lag.is_some_and(|lag| lag < half_a_lease + second_flush)
     }
+}
+
+/// The voters that could take over now, and have the room and the time to lead.
+fn sound_successors(gate: &Gate) -> impl Iterator<Item = NodeId> {
+    gate.replica.peers().successors(gate.now).into_iter().filter(|&id| {
+        !gate.is_too_short_to_lead(id)
+            && !is_catching_up(gate, id)
+            && !would_be_outrun(gate.replica, gate.reports.loads(id)[1])
+    })
 }
 
 fn is_released(now: Time, replica: &Replica) -> bool {

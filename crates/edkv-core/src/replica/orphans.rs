@@ -94,6 +94,11 @@ impl Orphans {
         self
     }
 
+    /// Has the next [`Self::in_term`] read the logged set again.
+    pub(super) fn begin_again(&mut self) {
+        self.term = None;
+    }
+
     /// Keeps `slot` in the logged set for a while.
     pub(super) fn linger(&mut self, slot: u16, now: Time) {
         self.lingering.insert(slot, now);

@@ -37,6 +37,8 @@ pub(super) enum LogEntry {
     FinishCheckpoint {
         id: u64,
         size: u64,
+        /// Set if the file is an increment.
+        base: Option<edkv_log::Base>,
     },
     AbandonCheckpoint {
         id: u64,
@@ -79,7 +81,10 @@ impl Output {
             match entry {
                 LogEntry::Record(record) => record.add_to(batch, shard),
                 LogEntry::BeginCheckpoint { id } => batch.begin_checkpoint(shard, id),
-                LogEntry::FinishCheckpoint { id, size } => batch.finish_checkpoint(shard, id, size),
+                LogEntry::FinishCheckpoint { id, size, base: None } => batch.finish_checkpoint(shard, id, size),
+                LogEntry::FinishCheckpoint { id, size, base: Some(base) } => {
+                    batch.finish_increment(shard, id, size, base)
+                }
                 LogEntry::AbandonCheckpoint { id } => batch.abandon_checkpoint(shard, id),
                 LogEntry::Forget => batch.forget(shard),
                 LogEntry::OfChild(child, record) => record.add_to(batch, child),

@@ -1,13 +1,14 @@
 //! A shard's log records, and rebuilding the shard from them at startup.
 //!
 //! A snapshot from the leader is stored as ordinary records: `Begin`, then `Keys`, then the `Write` that installs the
-//! snapshot. A [checkpoint](super::checkpoint) is the same sequence in its own file, so one loop replays both.
+//! snapshot. A [checkpoint](super::checkpoint) is the same sequence in its own file, so one loop replays both. An increment
+//! is such a sequence too, with `Changed` in place of `Begin`.
 
 use std::borrow::Cow;
 use std::ops::Range;
 
 use ed_raft::{Boot, Config, Entries, Gap, HistoryId, Index, NodeId, Stored, Term, Write};
-use edkv_log::{Batch, Chunks, Log, Preloaded, Recovered};
+use edkv_log::{Base, Batch, Chunks, Log, Preloaded, Recovered};
 use edkv_store::{Decision, DecodeError, Store, Work};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,8 @@ pub(super) enum Record<'a> {
     /// Only as a first record. Takes the place of `Begin` and `Keys`: the keys are those that this parent's records give
     /// to the shard.
     BornOf(u32),
+    /// Only in an increment. Takes the place of `Begin`: the snapshot also has the base's keys, except for these.
+    Changed(#[serde(with = "serde_bytes", borrow)] Cow<'a, [u8]>),
 }
 
 impl Record<'_> {
@@ -194,6 +197,8 @@ struct Replay {
     child: Option<(u32, Store)>,
     /// See [`Record::BornOf`].
     lender: Option<u32>,
+    /// The file that the first snapshot is from, until that has been installed.
+    base: Option<Base>,
 }
 
 impl Replay {
@@ -210,11 +215,13 @@ impl Replay {
             may_hold_decision: false,
             child: None,
             lender: None,
+            base: None,
         }
     }
 
     /// Replays the records of `shard`, or only those up to the birth of `child`.
     fn take_all(&mut self, log: &Recovered, shard: u32, child: Option<u32>) -> Result<(), RecoveryError> {
+        self.base = log.base(shard);
         let preloaded = child.is_none().then(|| log.take_preloaded(shard)?.downcast().ok()).flatten();
         let needs_chunks = preloaded.map(|replay| *self = *replay).is_none();
         let chunks = || needs_chunks.then(|| log.chunks(shard)).into_iter().flatten();
@@ -279,6 +286,10 @@ impl Replay {
                 self.unfinished = Some(Unfinished::Loading(Store::new(self.seed).into()))
             }
             Record::Begin => self.unfinished = Some(Unfinished::Deferred(number)),
+            Record::Changed(changed) => {
+                let base = std::mem::replace(&mut self.store, Store::new(self.seed));
+                self.unfinished = Some(Unfinished::Loading(base.into_unchanged(&changed)?.into()));
+            }
             Record::Keys(chunk) => match self.unfinished.as_mut().ok_or(RecoveryError::MissingBegin)? {
                 Unfinished::Loading(store) => store.load_chunk(&chunk)?,
                 Unfinished::Deferred(_) => {}
@@ -288,6 +299,7 @@ impl Replay {
                     && let Unfinished::Loading(store) = self.unfinished.take().ok_or(RecoveryError::MissingBegin)?
                 {
                     self.store = *store;
+                    self.base.take().inspect(|base| self.store.track_changes(base.id()));
                 }
                 let has_decision = validate_entries(&write.entries)?;
                 self.recent_bytes += write.entries.size();
@@ -331,7 +343,7 @@ pub fn borrowed_from(log: &Recovered, shard: u32) -> Option<u32> {
 /// Replays a checkpoint for a [`Preload`](edkv_log::Preload), so that [`Shard::recover`](super::Shard::recover) reads only the later records.
 /// `hash_seed` is the placement's, or else fresh. Any error is left for `Shard::recover` to meet and report.
 pub fn preload(hash_seed: u64, config: &Config, chunks: &mut Chunks) -> Option<Preloaded> {
-    let mut replay = Box::new(Replay::new(hash_seed, config.buffer_bytes));
+    let mut replay = Box::new(Replay { base: Some(chunks.base()), ..Replay::new(hash_seed, config.buffer_bytes) });
     while let Some(chunk) = chunks.next_chunk() {
         replay.take(0, decode(chunk).ok()?).ok()?;
         if let Some(Unfinished::Deferred(_)) = replay.unfinished {

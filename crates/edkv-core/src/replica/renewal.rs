@@ -7,6 +7,7 @@ use ed_raft::{Boot, Config, NodeId, Replica, Stored, Term};
 use edkv_cluster::ClusterId;
 use edkv_log::{Checkpoints, Recovered};
 use edkv_store::{Snapshot, Store, Work};
+use edkv_wire::standby::{Role, RoleOrder};
 use edkv_wire::{META_GROUP, Receipt, Versions};
 
 use super::leader_transfer::Stage;
@@ -87,16 +88,23 @@ impl Shard {
             hash_seed: start.hash_seed,
             leading: None,
             is_undoing: false,
+            deferral: Default::default(),
             leader_transfer: Default::default(),
+            may_reboot_since: None,
             moving: Default::default(),
             deletion: Default::default(),
             splitting: super::Splitting::after_replay(lender),
             feed: Default::default(),
             durable_keys: Default::default(),
+            fence: Default::default(),
+            acks: Default::default(),
+            outgoing: None,
+            intake: None,
             trails: Default::default(),
             reports: Default::default(),
             attachments: Default::default(),
             clock: super::Clock::new(now),
+            short_lives: None,
             life: LifeCycle::new(mandate),
             fenced_for,
             cluster_version: Versions::of_build().newest,
@@ -124,7 +132,7 @@ impl Shard {
         };
         shard.output.log.extend(is_orphan.then_some(LogEntry::Forget));
         shard.update_store(Work::UNLIMITED);
-        shard.uncommitted_on_disk = shard.replica.uncommitted_bytes();
+        shard.uncommitted_on_disk = shard.replica.log().uncommitted_bytes();
         Ok(shard)
     }
 
@@ -157,7 +165,7 @@ impl Shard {
     /// The run of `edkv recover` that has closed the replica, once that is on disk, and no leader can rely on a lease from
     /// this replica any more.
     pub fn closed_by(&self, now: Now) -> Option<ClusterId> {
-        let is_leased = self.replica.is_vote_blocked(now.time) && !mutant::on("seed-within-a-lease");
+        let is_leased = self.replica.status().is_vote_blocked(now.time) && !mutant::on("seed-within-a-lease");
         self.life.on_disk().filter(|_| self.life() == Life::Closed && !is_leased)?.history.closed_by
     }
 
@@ -174,10 +182,14 @@ impl Shard {
     /// A snapshot of the durable keys, if the replica has a history, and the placement has not replaced it.
     pub fn export(&mut self) -> Option<Export> {
         self.update_store(Work::UNLIMITED);
+        let as_of = self.committed().filter(|_| self.is_store_current())?;
+        Some(Export { as_of, keys: self.store.snapshot().keys_only() })
+    }
+
+    /// The last entry that this replica knows to have committed, if it holds a history.
+    pub fn committed(&self) -> Option<edkv_wire::Receipt> {
         let receipt = self.replica.committed_meta().receipt();
-        let receipt =
-            receipt.filter(|_| matches!(self.life(), Life::Active | Life::Closed) && self.is_store_current())?;
-        Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot().keys_only() })
+        receipt.filter(|_| matches!(self.life(), Life::Active | Life::Closed)).map(|it| self.for_client(it))
     }
 
     /// A snapshot of all the replica's keys, durable or not, if it has a history. A replica learns of commits late, so its
@@ -185,15 +197,25 @@ impl Shard {
     pub fn salvage(&mut self) -> Option<Export> {
         self.update_store(Work::UNLIMITED);
         let (history, last) = (self.replica.committed_meta().history()?, self.replica.last());
-        let entries = self.replica.uncommitted();
+        let entries = self.replica.log().uncommitted();
         let tail = entries.writes().map(Into::into).filter(|_| !mutant::on("recover-without-the-tail"));
         let as_of = self.for_client(ed_raft::Receipt { history, epoch: last.term, index: last.index });
         Some(Export { as_of, keys: self.store.snapshot_with(tail.collect()) })
     }
 
+    /// A [salvage](Self::salvage) that stops its new history if this one has ever logged a role. The placement may be from before
+    /// the first such order, and would then make the shard a primary. Any order outranks the seed's.
+    pub fn salvage_for_seed(&mut self) -> Option<Export> {
+        let Export { as_of, keys } = self.salvage()?;
+        let logged =
+            self.store.role().or_else(|| self.replica.log().uncommitted().writes().find_map(edkv_store::role_in));
+        let stop = logged.map(|order| RoleOrder { version: 0, role: Role::Stopped, ..order });
+        Some(Export { as_of, keys: keys.with_role(stop) })
+    }
+
     /// Whether a [salvage](Self::salvage) that has just been taken may have a key.
     pub fn may_have_keys(&self) -> bool {
-        !self.store.is_empty() || self.replica.uncommitted().writes().next().is_some()
+        !self.store.is_empty() || self.replica.log().uncommitted().writes().next().is_some()
     }
 
     /// Starts a replaced replica again. `boot` is the log's finding about the disk. Set the mandate again afterwards.
@@ -202,14 +224,15 @@ impl Shard {
             return;
         }
         let boot = Boot { seed: self.rng.u64(..), ..boot };
-        let floor = self.replica.floor();
+        let floor = self.replica.status().floor();
         self.attachments.end(&mut self.replica);
         self.replica = Replica::start(self.replica.id(), self.replica.config().clone(), stored, boot, now.time);
         self.replica.set_floor(now.time, floor);
         self.output.garbage.push(Box::new(replace(&mut self.store, store)));
-        (self.hash_seed, self.orphans) = (hash_seed, Default::default());
+        (self.hash_seed, self.orphans, self.fence) = (hash_seed, Default::default(), Default::default());
         (self.instance, self.life) = (self.rng.u64(..), LifeCycle::anew(mandate));
         (self.last_write, self.uncommitted_on_disk, self.is_undoing, self.fenced_for) = Default::default();
+        (self.acks, self.outgoing, self.intake) = Default::default();
         self.receiving.forget_offer();
         let stage = self.leader_transfer.reset();
         self.advance_stop(stage);
@@ -232,6 +255,32 @@ impl Shard {
         }
     }
 
+    /// Whether the group would serve again after a reboot of this replica's machine. Call this until it succeeds: meanwhile
+    /// the leader [writes off](ed_raft::Replica::prepare_reboot) any voter whose absence stands in the way.
+    pub fn prepare_reboot(&mut self, now: Now) -> bool {
+        /// For so many leases, a leader's permission holds.
+        const LEASES_OF_A_PERMISSION: u32 = 5;
+        let me = self.replica.id();
+        if self.is_halted() || !self.replica.membership().is_voter(me) {
+            return true;
+        }
+        self.clock.note_time(now);
+        let is_ready = self.replica.prepare_reboot(now.time, me);
+        let leader = self.replica.leader().filter(|&it| it != me && self.cluster_version >= edkv_wire::Version::FOURTH);
+        self.output.peer_messages.extend(leader.map(|leader| (leader, super::PeerMessage::RebootRequest(now.time))));
+        self.revoke_credit();
+        self.after_step(now, false, self.slice(true));
+        let is_recent = |at| at <= now.time && now.time - at < self.replica.config().lease * LEASES_OF_A_PERMISSION;
+        is_ready || self.may_reboot_since.is_some_and(is_recent)
+    }
+
+    pub(super) fn on_reboot_request(&mut self, now: Now, asker: ed_raft::NodeId, asked_at: ed_raft::Time) {
+        if self.replica.prepare_reboot(now.time, asker) {
+            self.output.peer_messages.push((asker, super::PeerMessage::RebootAck(asked_at)));
+        }
+        self.revoke_credit();
+    }
+
     /// Begins a shutdown: hands over as soon as a successor is fit, and accepts no leadership back. A leader that finds
     /// no successor in time is [closed](Self::close).
     pub fn retire(&mut self) {
@@ -243,15 +292,23 @@ impl Shard {
         self.advance_stop(Stage::Closed);
     }
 
+    /// Releases the term, for a node that is about to exit although this shard has not retired. The epoch then ends whole
+    /// if this replica's log wins the next election.
+    pub fn give_up(&mut self, now: Now) {
+        self.replica.succession().give_up(now.time);
+        self.after_step(now, false, self.slice(true));
+    }
+
     /// The progress of the shutdown.
     pub fn stop_status(&self) -> StopStatus {
-        self.leader_transfer.stop_status(&self.replica, self.is_halted())
+        let status = self.leader_transfer.stop_status(&self.replica, self.is_halted());
+        StopStatus { has_retired: status.has_retired && !self.has_write_that_awaits_the_standby(), ..status }
     }
 
     fn advance_stop(&mut self, stage: Stage) {
         let is_halted = self.is_halted();
         if self.leader_transfer.advance(stage, &self.replica, is_halted) {
-            self.replica.retire();
+            self.replica.succession().retire();
             self.update_paused();
             self.schedule(Urgency::Immediate);
         }

@@ -19,9 +19,12 @@ use crate::leases::Offer;
 
 /// The resources that a node is short of. The host passes this to [`Shard::set_shortage`](super::Shard::set_shortage).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SentShortage", into = "SentShortage")]
 pub struct Shortage {
     /// How many more bytes the node's keys may take, if there is a limit.
     pub free_for_keys: Option<u64>,
+    /// How many bytes durable keys may take beyond those. Zero before cluster version 4.
+    pub free_in_reserve: u64,
     /// How many replicas share those bytes.
     pub replicas: u64,
     /// The most that the node wants one feed to keep, if there is a limit.
@@ -36,6 +39,71 @@ pub struct Shortage {
     pub is_catching_up: bool,
     /// The version of the placement whose settings gave these limits. The replica sets this.
     pub version: u64,
+}
+
+/// A [`Shortage`], encoded so that one without a reserve reads as it did before there were reserves.
+#[derive(Serialize, Deserialize)]
+struct SentShortage {
+    free_for_keys: SentRoom,
+    replicas: u64,
+    feed: Option<u64>,
+    crowded_feed: Option<u64>,
+    disk: Option<DiskRoom>,
+    disk_window: Option<u64>,
+    is_catching_up: bool,
+    version: u64,
+}
+
+/// The first two variants are sent as an `Option` is.
+#[derive(Deserialize)]
+enum SentRoom {
+    Unlimited,
+    Free(u64),
+    WithReserve((u64, u64)),
+}
+
+impl Serialize for SentRoom {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Unlimited => serializer.serialize_none(),
+            Self::Free(free) => serializer.serialize_some(free),
+            Self::WithReserve(both) => serializer.serialize_newtype_variant("SentRoom", 2, "WithReserve", both),
+        }
+    }
+}
+
+impl From<Shortage> for SentShortage {
+    fn from(it: Shortage) -> Self {
+        let Shortage { replicas, feed, crowded_feed, disk, disk_window, is_catching_up, version, .. } = it;
+        let free_for_keys = match (it.free_for_keys, it.free_in_reserve) {
+            (None, _) => SentRoom::Unlimited,
+            (Some(free), 0) => SentRoom::Free(free),
+            (Some(free), reserve) => SentRoom::WithReserve((free, reserve)),
+        };
+        Self { free_for_keys, replicas, feed, crowded_feed, disk, disk_window, is_catching_up, version }
+    }
+}
+
+impl From<SentShortage> for Shortage {
+    fn from(it: SentShortage) -> Self {
+        let SentShortage { replicas, feed, crowded_feed, disk, disk_window, is_catching_up, version, .. } = it;
+        let (free_for_keys, free_in_reserve) = match it.free_for_keys {
+            SentRoom::Unlimited => (None, 0),
+            SentRoom::Free(free) => (Some(free), 0),
+            SentRoom::WithReserve((free, reserve)) => (Some(free), reserve),
+        };
+        Self {
+            free_for_keys,
+            free_in_reserve,
+            replicas,
+            feed,
+            crowded_feed,
+            disk,
+            disk_window,
+            is_catching_up,
+            version,
+        }
+    }
 }
 
 impl Shortage {
@@ -207,6 +275,27 @@ impl Reports {
         match self.heard.iter_mut().find(|it| it.from == sender) {
             Some(earlier) => *earlier = heard,
             None => self.heard.push(heard),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shortage_keeps_its_released_form_unless_it_has_a_reserve() {
+        let sizes = [0, 1, 128, u64::MAX];
+        for free in sizes.map(Some).into_iter().chain([None]) {
+            let (feed, crowded_feed, disk_window) = (Some(2), Some(3), Some(4));
+            let rest = Shortage { replicas: 1, feed, crowded_feed, disk_window, version: 5, ..Shortage::default() };
+            let plain = Shortage { free_for_keys: free, ..rest };
+            let released = (free, 1u64, feed, crowded_feed, None::<DiskRoom>, disk_window, false, 5u64);
+            assert_eq!(postcard::to_allocvec(&plain), postcard::to_allocvec(&released));
+            for reserve in sizes {
+                let full = Shortage { free_in_reserve: free.map_or(0, |_| reserve), ..plain };
+                assert_eq!(postcard::from_bytes(&postcard::to_allocvec(&full).unwrap()), Ok(full));
+            }
         }
     }
 }

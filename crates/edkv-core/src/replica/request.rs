@@ -1,13 +1,13 @@
 //! What a client asks of a shard, and what comes of it. A plain command, a script and a `MULTI` are each a [`Request`].
 
 use ed_raft::{Refusal, Time};
-use edkv_store::{Actor, Blocked, CommandError, HashedKey, Lookups, Spec, Store, Transaction, Watch, Work};
+use edkv_store::{Actor, Blocked, HashedKey, Lookups, Spec, Store, Transaction, Watch, Work};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, Receipt};
 
-use super::serving::failure;
-use super::{Steps, Throttled, WallTime};
+use super::{Action, DataCommand, Step, Steps, Throttled, WallTime};
 use crate::flow::WriteRate;
+use crate::standby::Proof;
 
 /// Commands that become one log entry, and their limits.
 pub struct Request<'a, 'client> {
@@ -19,6 +19,8 @@ pub struct Request<'a, 'client> {
     pub writer: Option<&'client mut WriteRate>,
     /// The client's user.
     pub user: Actor<'client>,
+    /// In whose name the client writes.
+    pub link: crate::standby::Writer,
     /// Is set if the request runs. Passing it back within the outcome stalled the processor at each copy.
     pub ran: &'client mut Ran,
 }
@@ -44,28 +46,6 @@ pub enum Program<'a> {
 
 /// Runs the script of a request within a transaction. Writes the script's reply, or returns the text of its error.
 pub type Interpreter<'a> = dyn FnMut(&[&[u8]], &mut Transaction, &mut Writer) -> Result<(), String> + 'a;
-
-/// A command of the store, and the form of its reply.
-#[derive(Clone, Copy)]
-pub struct DataCommand {
-    /// The store's row for the command.
-    pub spec: &'static Spec,
-    /// Whether the reply, unless it is an error, begins an array of two. The caller adds the receipt.
-    pub has_receipt: bool,
-}
-
-/// What a shard does for a [`Step`](super::Step).
-#[derive(Clone, Copy)]
-pub enum Action {
-    /// Runs the command.
-    Run(DataCommand),
-    /// Has the request's [`Interpreter`] run the script.
-    Script,
-    /// Leaves a blank for [`Ran::mark`].
-    Mark,
-    /// Leaves a blank for a command without keys, which the caller runs afterwards.
-    Skip,
-}
 
 /// A place in the reply of a `MULTI` at which the caller must write.
 pub struct Blank {
@@ -129,6 +109,8 @@ pub struct Ran {
     pub(super) last_index: u64,
     /// Set if the request must get no reply until `receipt` is durable.
     pub withhold: Option<Withhold>,
+    /// What a withheld reply needs of the standby.
+    pub proof: Proof,
     /// Whether the request reached a limit, and was rolled back.
     pub is_undone: bool,
     /// The units of [`Work`] that the request took on a leader.
@@ -155,6 +137,7 @@ impl Ran {
         lookups: Lookups { hits: 0, misses: 0 },
         last_index: 0,
         withhold: None,
+        proof: Proof::Region,
         is_undone: false,
         work: 0,
     };
@@ -187,6 +170,7 @@ impl Request<'_, '_> {
             lookups: read.lookups,
             last_index: receipt.index,
             withhold: None,
+            proof: Proof::Region,
             is_undone: read.rollback.is_some(),
             work: 0,
         };
@@ -212,7 +196,7 @@ impl Program<'_> {
                 watches.is_empty()
                     && steps.iter().all(|step| match step.action {
                         Action::Run(command) => passes(command.spec, &step.args()),
-                        Action::Script => false,
+                        Action::Script | Action::Once => false,
                         Action::Mark | Action::Skip => true,
                     })
             }
@@ -221,15 +205,10 @@ impl Program<'_> {
 
     /// Whether a replica may run the program: it cannot write.
     pub fn only_reads(&self) -> bool {
-        let is_read_only = |args: &[&[u8]]| args[0].to_ascii_lowercase().ends_with(b"_ro");
         match self {
             Self::One(command, ..) => !command.spec.writes,
             Self::Script(_, args) => is_read_only(args),
-            Self::Multi { steps, .. } => steps.iter().all(|step| match step.action {
-                Action::Run(command) => !command.spec.writes,
-                Action::Script => is_read_only(&step.args()),
-                Action::Mark | Action::Skip => true,
-            }),
+            Self::Multi { steps, .. } => steps.iter().all(|step| step.only_reads()),
         }
     }
 
@@ -255,6 +234,23 @@ impl Program<'_> {
     }
 }
 
+impl Step<'_> {
+    /// Whether the step cannot write.
+    pub fn only_reads(&self) -> bool {
+        match self.action {
+            Action::Run(command) => !command.spec.writes,
+            Action::Script => is_read_only(&self.args()),
+            Action::Once => false,
+            Action::Mark | Action::Skip => true,
+        }
+    }
+}
+
+/// Whether the request `args` runs a script that cannot write.
+fn is_read_only(args: &[&[u8]]) -> bool {
+    args[0].to_ascii_lowercase().ends_with(b"_ro")
+}
+
 fn run_steps(
     steps: &Steps,
     blanks: &mut Vec<Blank>,
@@ -277,6 +273,10 @@ fn run_steps(
                 keys.count_command();
                 true
             }
+            Action::Once => {
+                out.ok();
+                false
+            }
             Action::Skip => true,
         };
         if keys.is_aborted() {
@@ -286,26 +286,7 @@ fn run_steps(
     }
 }
 
-impl DataCommand {
-    /// If the reply is the command's own error, also returns its text.
-    #[inline(always)]
-    fn run(self, args: &[&[u8]], keys: &mut Transaction, out: &mut Writer) -> Result<(), String> {
-        let start = out.len();
-        if self.has_receipt {
-            out.array(2);
-        }
-        keys.try_run(self.spec, args, out).map_err(|error| Self::fail(error, start, keys, out))
-    }
-
-    /// Replaces the reply from `start` on by `error`, and returns its text.
-    #[cold]
-    fn fail(error: CommandError, start: usize, keys: &mut Transaction, out: &mut Writer) -> String {
-        // Truncating would also forget that an earlier part of the reply was dropped for lack of memory.
-        if out.overflow().is_none() {
-            out.truncate(start);
-        }
-        let text = error.to_string();
-        keys.write_error(error, out);
-        text
-    }
+#[cold]
+pub(super) fn failure(error: String) -> Outcome {
+    Outcome::Failed(Box::new(ErrorReply::Other(error.into())))
 }

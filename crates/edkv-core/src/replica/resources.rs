@@ -10,9 +10,9 @@ use edkv_store::Relocation;
 use smallvec::SmallVec;
 
 use super::gate::Gate;
-use super::leading::Recipient;
+use super::leading::{Recipient, Round};
 use super::{Budget, DiskLimits, Now, PeerMessage, Shard, Shortage, Urgency, Usage};
-use crate::flow::{Bottleneck, Haste, Limits, Load, Sample, TailShare};
+use crate::flow::{Bottleneck, Flow, Haste, Load, Sample};
 use crate::leases::Leases;
 
 /// How often a sleeping shard with one replica, and keys that will expire, looks at the wall clock.
@@ -61,8 +61,8 @@ impl Shard {
             feed: self.store.feed().memory() as u64,
             slack: self.store.slack() as u64,
             window: self.leading.as_ref().map_or(0, |_| self.sizes().window_bytes()),
-            unflushed: if self.life.is_over() { 0 } else { self.replica.unflushed_bytes() },
-            retained: self.replica.retained_bytes() + self.trails.bytes(),
+            unflushed: if self.life.is_over() { 0 } else { self.replica.log().unflushed_bytes() },
+            retained: self.replica.log().retained_bytes() + self.trails.bytes(),
             incoming: self.sizes().incoming_bytes(),
             replaceable: if self.replica.membership().members().len() > 1 { keys } else { 0 },
         }
@@ -85,21 +85,32 @@ impl Shard {
     /// The size that a checkpoint would have.
     pub fn state_size(&self) -> StateSize {
         let (is_borrowing, is_lending) = (self.splitting.is_borrowing(), self.is_lending());
-        StateSize { is_borrowing, is_lending, ..self.sizes().state_size() }
+        let increment = self.store.increment_size();
+        StateSize { is_borrowing, is_lending, increment, ..self.sizes().state_size() }
     }
 
     /// Sets the memory limits, which apply until the next call.
     pub fn set_budget(&mut self, budget: Budget) {
         self.budget = budget;
         self.revoke_credit();
+        // A standby's snapshot never makes a write wait.
+        if self.outgoing.is_some() && self.sizes().keeps_too_much_alive() {
+            self.drop_outgoing();
+        }
         // The entries that follow a snapshot go last, and not at all while writes wait for the snapshot instead.
         if let Some(bytes) = budget.retained
-            && (!self.replica.has_transfer() || (budget.snapshot.is_some() && !self.sizes().keeps_too_much_alive()))
+            && (!self.replica.peers().has_transfer()
+                || (budget.snapshot.is_some() && !self.sizes().keeps_too_much_alive()))
         {
-            let before = self.replica.retained_bytes();
-            self.replica.limit_retained(bytes);
-            self.drift.log += before.abs_diff(self.replica.retained_bytes());
+            let before = self.replica.log().retained_bytes();
+            self.replica.catch_up().limit_retained(bytes);
+            self.drift.log += before.abs_diff(self.replica.log().retained_bytes());
         }
+    }
+
+    /// Whether the node has the memory for a snapshot of this replica to keep old values alive.
+    pub fn can_afford_snapshot(&self) -> bool {
+        self.budget.snapshot.is_none_or(|limit| self.store.memory() as u64 <= limit)
     }
 
     /// Sets the disk limits, which apply until the next call.
@@ -136,7 +147,7 @@ impl Shard {
 
     /// Sets the load that this replica reports and that flow control uses. Call this before [`Self::poll_ready`].
     pub fn set_load(&mut self, load: Load) {
-        self.replica.note_slow_flushes(load.slow_flushes());
+        self.replica.hints().note_slow_flushes(load.slow_flushes());
         self.reports.set_load(load);
     }
 
@@ -174,7 +185,7 @@ impl Shard {
     /// A start holds every entry beyond the stored commit index, and also the values that those entries replace. The
     /// windows bound that only if the stored index keeps up in shards that have gone quiet.
     pub(super) fn store_lagging_commit_index(&mut self) {
-        if self.uncommitted_on_disk > self.replica.uncommitted_bytes() + MAX_COMMIT_LAG_BYTES {
+        if self.uncommitted_on_disk > self.replica.log().uncommitted_bytes() + MAX_COMMIT_LAG_BYTES {
             self.replica.store_commit_index();
             self.gather_writes();
         }
@@ -184,46 +195,41 @@ impl Shard {
     pub(super) fn drop_excess_entries(&mut self, now: Now, message: &mut Message) {
         if let Body::AppendEntries(append) = &mut message.body
             && !append.entries.is_empty()
-            && self.gate(now.time).has_no_room_for(&append.entries, self.is_store_current())
+            && self.gate(now.time).has_no_room_for(&append.entries, !self.is_store_behind())
         {
             append.entries = Default::default();
-            self.replica.note_dropped(now.time);
+            self.replica.hints().note_dropped(now.time);
         }
     }
 
     /// Brings a leader's ledger up to date, and keeps no entries for a follower whose disk cannot take them.
     pub(super) fn review_room(&mut self, now: Now) {
         // Up to this size, the entries that a follower has missed cost less than a snapshot.
-        self.replica.extend_buffer((self.store.memory() as u64).saturating_sub(SMALL_SHARD_BYTES) / 4 * 3);
+        self.replica.catch_up().extend_buffer((self.store.memory() as u64).saturating_sub(SMALL_SHARD_BYTES) / 4 * 3);
         let ledger = self.leading.is_some().then(|| self.gate(now.time).reviewed_ledger());
         let Some((leading, ledger)) = self.leading.as_mut().zip(ledger) else { return };
         leading.ledger = ledger;
         leading.ledger.revoke_credit();
         for (id, is_sent_entries, most_retained) in self.gate(now.time).short_followers() {
-            if !is_sent_entries && !self.replica.is_awaiting_snapshot(id) {
-                self.replica.abandon_snapshot(id);
+            if !is_sent_entries && !self.replica.peers().is_awaiting_snapshot(id) {
+                self.replica.catch_up().abandon_snapshot(id);
             }
-            if let Some(bytes) = most_retained.filter(|_| !self.replica.has_transfer()) {
-                self.replica.limit_retained(bytes);
+            if let Some(bytes) = most_retained.filter(|_| !self.replica.peers().has_transfer()) {
+                self.replica.catch_up().limit_retained(bytes);
             }
         }
     }
 
-    /// Gathers Raft's messages. A leader sends only as much as `limits` allow.
-    pub(super) fn send_within(&mut self, now: Now, limits: &mut Limits) {
+    /// Gathers Raft's messages. A leader sends only as much as `flow` allows.
+    pub(super) fn send_within(&mut self, now: Now, flow: &mut Flow) {
         let Some(leading) = &mut self.leading else {
             return self.replica.poll_messages(now.time, &mut self.output.messages);
         };
-        if self.budget.window.is_some() {
-            limits.tails.note_short_memory(now.time, self.replica.config());
-        }
-        limits.least_share = limits.tails.least_share(now.time, self.replica.config());
-        let waited_for = leading.throttle.begin_poll(|| TailShare::new(&limits.tails, self.number));
+        let waited_for = leading.throttle.begin_poll(|| flow.share_of_tails(self.number));
         // A write may wait for longer than a lease, or have begun to wait while another thread ran this shard.
-        if let Some(bottleneck) = waited_for.or(self.has_throttled_waiter().then_some(Bottleneck::Quorum)) {
-            limits.pacing.note_wait(now.time, bottleneck, self.replica.config());
-        }
-        let draining_for = self.leader_transfer.drain_for_home(&gate!(self, now.time), &self.sending, limits);
+        let waited_for = waited_for.or(self.has_throttled_waiter().then_some(Bottleneck::Quorum));
+        flow.note_round(now.time, waited_for, self.budget.window.is_some(), self.replica.config());
+        let draining_for = self.leader_transfer.drain_for_home(&gate!(self, now.time), &self.sending, flow);
         let recipient = |it: FollowerState| Recipient {
             snapshot_bytes: self.sending.take_snapshot_bytes(it.id),
             ..self.recipient(now, it)
@@ -231,7 +237,15 @@ impl Shard {
         let recipients: SmallVec<[_; 4]> = self.replica.followers().map(recipient).collect();
         if let Some(leading) = &mut self.leading {
             let (throttle, out) = (&mut leading.throttle, &mut self.output.messages);
-            leading.sender.send(now.time, &mut self.replica, (&recipients, draining_for), throttle, limits, out);
+            let load = self.reports.loads(self.replica.id())[0];
+            let round = Round {
+                shard: self.number,
+                recipients: &recipients,
+                draining_for,
+                has_held_a_writer: waited_for.is_some(),
+                load,
+            };
+            leading.sender.send(now.time, &mut self.replica, round, throttle, flow, out);
         }
     }
 
@@ -244,12 +258,9 @@ impl Shard {
     }
 
     /// See [`Recipient::paced_share`].
-    pub(super) fn paced_share(&self, now: Now, id: NodeId, limits: &Limits) -> u64 {
+    pub(super) fn paced_share(&self, now: Now, id: NodeId, flow: &Flow) -> u64 {
         let limit = self.leading.as_ref().and_then(|it| it.throttle.limit());
-        self.replica
-            .followers()
-            .find(|it| it.id == id)
-            .map_or(0, |it| self.recipient(now, it).paced_share(limit, limits))
+        self.replica.followers().find(|it| it.id == id).map_or(0, |it| self.recipient(now, it).paced_share(limit, flow))
     }
 
     /// Ends the timing of a round trip to follower `id`: that of a snapshot's `chunk`, or else of the append that the
@@ -277,6 +288,7 @@ impl Shard {
         if let Some(clock) = leases.own_clock() {
             self.clock.inherit_steps(clock);
         }
+        self.leader_transfer.ward.share(leases.vitals().clone());
         self.attachments.share(leases, self.number);
     }
 
@@ -292,7 +304,7 @@ impl Shard {
     /// Like [`Self::catch_up`], before a client's command. A leader that waits for its turn has a lease until then.
     #[inline]
     pub fn catch_up_for_command(&mut self, now: impl FnOnce() -> Time) {
-        if self.replica.next_turn().is_none_or(|turn| now() >= turn || self.replica.serving(turn).is_err()) {
+        if self.replica.status().next_turn().is_none_or(|turn| now() >= turn || self.replica.serving(turn).is_err()) {
             self.catch_up();
         }
     }
@@ -308,18 +320,20 @@ impl Shard {
     /// Whether the replica is without the protocol's timers: a leader that sleeps or waits for its turn, or an attached
     /// follower.
     pub fn is_resting(&self) -> bool {
-        self.replica.is_asleep() || self.replica.next_turn().is_some() || self.attachments.is_watched_over()
+        self.replica.status().is_asleep()
+            || self.replica.status().next_turn().is_some()
+            || self.attachments.is_watched_over()
     }
 
     /// Whether the host must go on calling [`Self::send_lease_probes`]. If not, it need not until the shard is next used.
     pub fn may_need_probes(&self) -> bool {
-        self.replica.leading().is_some() && (!self.replica.is_asleep() || self.urgency > Urgency::Idle)
+        self.replica.leading().is_some() && (!self.replica.status().is_asleep() || self.urgency > Urgency::Idle)
     }
 
     /// Ends a sleeping leader's term with nothing lost, for a host that can no longer poll it. Returns the control messages.
     pub fn step_down_if_asleep(&mut self, now: Now) -> Vec<(NodeId, PeerMessage)> {
         // A leader that has had work since must first send its tail, which `send_lease_probes` sees to.
-        if self.replica.is_asleep() && self.urgency == Urgency::Idle {
+        if self.replica.status().is_asleep() && self.urgency == Urgency::Idle {
             self.replica.step_down(now.time);
             self.after_step(now, false, self.slice(true));
         }
@@ -327,32 +341,35 @@ impl Shard {
     }
 
     pub(super) fn may_sleep(&self, now: Now) -> bool {
-        self.leading.as_ref().is_some_and(|it| self.replica.is_all_committed() && it.ledger.is_settled())
+        self.leading.as_ref().is_some_and(|it| self.replica.log().is_all_committed() && it.ledger.is_settled())
             && self.needs_no_heartbeat(now)
             && !self.has_waiting_command()
+            // A sleep would count as a pause, after which nothing is taken back.
+            && !self.short_lives.as_ref().is_some_and(|it| it.may_take_back())
     }
 
     /// After a leader's round, has it wait for its next turn on the thread's rota, unless some client follows its commits.
-    pub(super) fn book_turn(&mut self, now: Now, limits: &mut Limits) {
-        if let Some(leading) = self.leading.as_mut().filter(|_| !self.replica.is_asleep()) {
+    pub(super) fn book_turn(&mut self, now: Now, flow: &mut Flow) {
+        if let Some(leading) = self.leading.as_mut().filter(|_| !self.replica.status().is_asleep()) {
             let last_round = std::mem::replace(&mut leading.last_round, now.time);
-            let turn = limits.rota.book(now.time, last_round, self.replica.config(), &mut self.rng);
+            let turn = flow.book_turn(now.time, last_round, self.replica.config(), &mut self.rng);
             leading.throttle.set_crowded(turn > now.time);
             // A sync may need a follower that has missed this round.
             let is_complete = leading.sender.left_out().all(|id| self.attachments.is_silent(id));
             let is_watched =
                 now.time < leading.is_read_until || self.is_followed(now) || !self.audience.classes.is_off();
             if turn > now.time && is_complete && !is_watched && self.needs_no_heartbeat(now) {
-                self.replica.wait_for_turn(now.time, turn);
+                self.replica.shared_lease().wait_for_turn(now.time, turn);
             }
         }
         if let Some(leading) = &mut self.leading {
-            leading.wait_for_turn = self.replica.next_turn().unwrap_or_default() - now.time;
+            leading.wait_for_turn = self.replica.status().next_turn().unwrap_or_default() - now.time;
         }
     }
 
     /// Whether this is a leader whose parts wait for nothing that heartbeats, or the polls for them, would bring.
     fn needs_no_heartbeat(&self, now: Now) -> bool {
+        let is_held = |id| self.leading.as_ref().is_some_and(|it| it.sender.held().any(|held| held == id));
         self.leading.as_ref().is_some_and(|it| it.ledger.is_calm())
             && self.writable(now).is_ok()
             && self.clock.is_settled()
@@ -360,14 +377,15 @@ impl Shard {
             && !self.feed.is_crowded()
             && self.moving.is_over(&self.replica)
             && !self.splitting.is_busy()
-            && self.leader_transfer.keeps_the_lead(&self.gate(now.time), &self.attachments)
+            && self.leader_transfer.keeps_the_lead(&self.gate(now.time), &self.attachments, is_held)
     }
 
     /// The protocol's deadline. For a resting replica, whatever its heartbeats' polls would have found due.
     pub(super) fn next_timer(&self, now: Now) -> Time {
         // The host learns only from a poll that a loan has ended.
         let loan_at = if self.is_lending() { now.time + self.replica.config().lease } else { Time::NEVER };
-        self.next_own_timer(now).min(loan_at)
+        let step_at = self.leading.as_ref().map_or(Time::NEVER, |it| it.sender.next_step());
+        self.next_own_timer(now).min(loan_at).min(step_at)
     }
 
     fn next_own_timer(&self, now: Now) -> Time {
@@ -376,7 +394,7 @@ impl Shard {
             let is_waiting = self.receiving.is_busy() || self.leader_transfer.homecoming().is_some();
             return if is_waiting { now.time.next_multiple_of(config.lease) } else { Time::NEVER };
         }
-        if !self.replica.is_asleep() {
+        if !self.replica.status().is_asleep() {
             return self.replica.deadline();
         }
         let expire_at = self.store.next_expiry().map_or(Time::NEVER, |expiry| {

@@ -4,21 +4,23 @@ use ed_raft::{ENTRY_WEIGHT, HistoryId, Index, NodeId, Refusal, Replica, Term, Ti
 use ed_raft::{field, prefetch_at, prefetch_to_write};
 use edkv_store::{
     Actor, Context, Growth, HashedKey, MustWait, Rollback, Scan, Store, TOLERATED_DOUBT_MS, TooMuchWork, Transaction,
-    Watch, Watched, Work,
+    Watched, Work,
 };
+use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
-use edkv_wire::{ErrorReply, Receipt};
 
 use super::clock::Clock;
+use super::clock::Mending;
 use super::committed_copy::CommittedCopy;
 use super::freshness::{Recency, has_applied};
 use super::gate::Allowance;
 use super::leading::Leading;
-use super::orphans::{Orphans, is_news};
-use super::{Heir, Inheritance, MarkAnswer, MarkQuery, PeerMessage, Throttled, Urgency, Withhold};
-use super::{Now, Outcome, Program, Ran, Request, Shard, SlotWatch, Unserved, WallTime};
+use super::request::failure;
+use super::{MarkAnswer, MarkQuery, PeerMessage, Throttled, Urgency, Withhold};
+use super::{Now, Outcome, Program, Ran, Request, Shard, Unserved, WallTime};
 use crate::flow::tuning::FULL_BATCH_BYTES;
-use crate::flow::{KEYS_IN_A_BATCH, Limits, WriteRate};
+use crate::flow::{Flow, KEYS_IN_A_BATCH, WriteRate};
+use crate::standby::Proof;
 
 /// What may be known of a log entry's commands before they run.
 #[derive(Default)]
@@ -61,14 +63,24 @@ impl Shard {
 
     /// A receipt that covers every write that the shard has acknowledged so far.
     pub fn mark(&self, now: Now) -> Result<Receipt, Refusal> {
-        Ok(Receipt { index: self.replica.last().index.0, ..self.serving(now)? })
+        Ok(Receipt { index: self.replica.log().last_shown().0, ..self.serving(now)? })
     }
 
     /// The entrance for clients' commands: runs `request` as one log entry. If that is done, its reply is in `out`.
     // Inlined, so that each kind of program gets only its own branches, and nothing is copied from call to call.
     #[inline(always)]
     pub fn serve(&mut self, now: Now, request: Request, out: &mut Writer) -> Result<Outcome, Unserved> {
-        let Request { program, work, writer, user, ran } = request;
+        let Request { program, work, writer, user, link, ran } = request;
+        if !self.fence.admits(link) {
+            if !program.only_reads() {
+                return self.refuse_writer(now, link, ran);
+            } else if self.store.progress().is_some() {
+                return self.read_copy(now, Request { program, work, writer, user, link, ran }, out);
+            } else if self.is_remote() && self.remote().needs_acks(user, &program) {
+                // A stopped shard gets no ack, and a discard of its keys would end the wait for one.
+                return self.serving(now).and(Err(Refusal::WindowFull)).map_err(Into::into);
+            }
+        }
         if let Program::One(_, _, Some(key)) = program {
             key.fetch_again();
         }
@@ -81,6 +93,54 @@ impl Shard {
             self.charge_write(now, rate, unsent);
         }
         outcome
+    }
+
+    #[cold]
+    fn refuse_writer(&self, now: Now, link: crate::standby::Writer, ran: &mut Ran) -> Result<Outcome, Unserved> {
+        // Only a serving leader knows the role.
+        let receipt = self.serving(now)?;
+        *ran = Ran { receipt, last_index: receipt.index, ..Ran::NOTHING };
+        Ok(Outcome::Failed(self.fence.refusal(link).into()))
+    }
+
+    /// Reads a standby's keys by its source's time. Even a read would otherwise log the deletion of what has expired.
+    #[cold]
+    fn read_copy(&mut self, now: Now, request: Request, out: &mut Writer) -> Result<Outcome, Unserved> {
+        let (receipt, time) = (self.serving(now)?, self.time_for_reads(now));
+        if !request.program.watches().iter().all(|watch| self.store.is_unchanged(watch, time.earliest_ms)) {
+            out.nil_array();
+            *request.ran = Ran { receipt, last_index: receipt.index, ..Ran::NOTHING };
+            return Ok(Outcome::Done);
+        }
+        self.name_order(receipt);
+        // Amid a switchover, the other region may yet be promoted without these keys.
+        if self.is_remote() && self.remote().needs_acks(request.user, &request.program) {
+            return Err(Refusal::WindowFull.into());
+        }
+        // Too many expired members may hide the rest, until the source's deletions arrive.
+        request.read_only(&mut self.store, receipt, time, out).or(Err(Refusal::WindowFull.into()))
+    }
+
+    /// The time by which a leader shows its keys.
+    pub(super) fn time_for_reads(&self, now: Now) -> WallTime {
+        let of_source = self.store.progress().map(|progress| progress.at.map_or(0, |it| it.time_ms));
+        of_source.map_or_else(|| self.wall_time(now), |ms| WallTime { earliest_ms: ms, latest_ms: ms })
+    }
+
+    /// On a leader, a time before which no entry was written that has yet to commit.
+    pub(super) fn time_of_committed(&self, now: Now) -> u64 {
+        let age = self.replica.tail(now.time).unwrap_or_default().age;
+        self.wall_time(now).earliest_ms.saturating_sub((age + age / 8).as_millis() as u64 + 1)
+    }
+
+    /// Appends a [relayed entry](edkv_store::relayed), for which the window has room.
+    pub(super) fn propose_relayed(&mut self, now: Now, entry: Vec<u8>) {
+        let bytes = entry.len() as u64;
+        self.store.expect_relayed((self.replica.last().index + 1).0);
+        self.leader_transfer.last_write = Some(self.replica.propose_admitted(now.time, entry.into()));
+        self.note_unsent(now, ENTRY_WEIGHT + bytes);
+        // The source has gathered its writes already, and any more waiting would add to the lag.
+        self.schedule(Urgency::Awaited);
     }
 
     /// Runs `write` for a connection that has been writing at `rate`, unless that connection must wait.
@@ -158,6 +218,9 @@ impl Shard {
             },
         )?;
         ran.work = work.left().saturating_sub(work_left);
+        if ran.proof != Proof::Region && ran.withhold.is_none() && self.is_remote() {
+            self.remote().withhold_for_standby(user, ran);
+        }
         if let Some(rollback) = rollback {
             outcome = self.note_rollback(now, rollback);
         }
@@ -172,7 +235,7 @@ impl Shard {
         let error = rollback.to_string();
         self.lead().ledger.note_error(now.time, &error);
         // Whether a full leader should hand over depends on more than a node's grants would wake it for.
-        if self.replica.is_asleep() && self.gate(now.time).is_too_full_to_lead(self.replica.id()) {
+        if self.replica.status().is_asleep() && self.gate(now.time).is_too_full_to_lead(self.replica.id()) {
             self.schedule(Urgency::Writes);
         }
         if rollback.is_out_of_work() { Outcome::OutOfWork } else { failure(error) }
@@ -207,8 +270,11 @@ impl Shard {
         let window_before =
             (memory_room < usize::MAX && self.gate(now.time).keeps_too_much_alive()).then(|| self.usage().window);
         let (reply_start, memory_before) = (out.len(), if room > 0 { self.store.memory() } else { 0 });
-        let doubt_for_lifetimes =
-            (context.uncertainty_ms > TOLERATED_DOUBT_MS).then(|| self.clock.doubt_for_lifetimes_ms());
+        let doubt = (context.uncertainty_ms > TOLERATED_DOUBT_MS).then(|| {
+            (self.clock.doubt_for_lifetimes_ms(), self.short_lives.as_ref().is_some_and(|it| it.may_take_back()))
+        });
+        let reserve = (context.growth.is_scarce() && self.store.has_reserve())
+            .then(|| self.gate(now.time).room_for_durable_keys());
         let outcome = self.store.execute_hashed(
             &context,
             key,
@@ -216,7 +282,8 @@ impl Shard {
             #[inline(always)]
             |transaction, out| {
                 transaction.limit_version(version);
-                doubt_for_lifetimes.inspect(|&ms| transaction.doubt_deadlines(ms));
+                reserve.inspect(|&room| transaction.open_reserve(room));
+                doubt.inspect(|&(ms, may_move_back)| transaction.doubt_deadlines(ms, may_move_back));
                 window_before.inspect(|_| transaction.count_shared_nodes());
                 commands(transaction, out);
             },
@@ -231,6 +298,7 @@ impl Shard {
             return Err(self.refuse_write(now, room, memory_room, MustWait::Window));
         }
         let (lookups, rollback) = (outcome.lookups, outcome.rollback);
+        let proof = if outcome.has_durable_key { Proof::of_command(outcome.has_write) } else { Proof::Region };
         if !outcome.has_effect {
             let receipt = Receipt { index: committed.index.max(outcome.depends_on), ..committed };
             let is_at_risk = outcome.has_durable_key && receipt.index > committed.index;
@@ -238,8 +306,9 @@ impl Shard {
             *ran = Ran {
                 receipt,
                 lookups,
-                last_index: self.replica.last().index.0,
+                last_index: self.replica.log().last_shown().0,
                 withhold,
+                proof,
                 is_undone: rollback.is_some(),
                 work: 0,
             };
@@ -264,7 +333,7 @@ impl Shard {
         } else {
             (outcome.has_durable_key && !mutant::on("confirm-a-durable-key-early")).then_some(why)
         };
-        *ran = Ran { receipt, lookups, last_index: receipt.index, withhold, is_undone: false, work: 0 };
+        *ran = Ran { receipt, lookups, last_index: receipt.index, withhold, proof, is_undone: false, work: 0 };
         Ok(rollback)
     }
 
@@ -303,9 +372,9 @@ impl Shard {
     /// Whether `cursor` is of this replica's order, in an epoch after `epoch`.
     fn has_order_of(&self, cursor: u64, epoch: u64) -> bool {
         let meta = self.replica.committed_meta();
-        meta.history().is_some_and(|history| {
+        self.receipt_history().is_some_and(|history| {
             let mut later = meta.epochs().iter().rev().take_while(|later| later.term.0 > epoch);
-            later.any(|later| edkv_store::is_of_order(cursor, self.order_in(history.0, later.term.0)))
+            later.any(|later| edkv_store::is_of_order(cursor, self.order_in(history, later.term.0)))
         })
     }
 
@@ -351,116 +420,7 @@ impl Shard {
         Ok(())
     }
 
-    /// Starts to watch a key. The watch breaks if this replica stops leading.
-    pub fn watch_key(&mut self, now: Now, key: &[u8]) -> Result<Watch, Refusal> {
-        self.serving(now)?;
-        Ok(self.store.watch(key, self.wall_time(now).earliest_ms))
-    }
-
-    /// Ends a watch.
-    pub fn unwatch_key(&mut self, watch: Watch) {
-        self.store.unwatch(watch);
-    }
-
-    /// Prepares a watch in `slot`. If a next leader might not know of the slot yet, returns a receipt: call again once that
-    /// is durable.
-    pub fn watch_slot(&mut self, now: Now, slot: u16) -> Result<Option<Receipt>, Refusal> {
-        self.orphans(now)?.linger(slot, now.time);
-        let logged = self.store.watched_slots();
-        if logged.surely_has(slot) {
-            return Ok(None);
-        }
-        if !logged.latest().slots.contains(slot) {
-            let slots = logged.latest().slots.iter().chain([slot]).collect();
-            self.log_watched_slots(now, &Watched { slots, ..logged.latest().clone() })?;
-        }
-        if mutant::on("watch-before-its-slot-is-durable") { Ok(None) } else { self.mark(now).map(Some) }
-    }
-
-    /// Adds `keys` to a connection's watches, once [their slot is ready](Self::watch_slot).
-    pub fn open_watch(&mut self, now: Now, watch: SlotWatch, keys: &[Watch]) {
-        self.orphans.open(watch, keys, now.time);
-    }
-
-    /// Ends what [`Self::open_watch`] has begun.
-    pub fn close_watch(&mut self, now: Now, watch: SlotWatch) {
-        self.orphans.close(watch, now.time).into_iter().for_each(|key| self.store.unwatch(key));
-    }
-
-    /// Notes that a connection with a watch in `slot` has broken.
-    pub fn orphan_watch(&mut self, now: Now, slot: u16) {
-        // This holds without a lease too. A term that has not begun to serve will mark the slot by itself.
-        self.orphans.mark(slot, now.time);
-    }
-
-    /// Notes that `watch` has aborted its transaction, whose commands have this `digest`.
-    pub fn note_abort(&mut self, watch: SlotWatch, digest: u32) {
-        self.orphans.note_abort(watch, digest);
-    }
-
-    /// Notes that the client of `watch` has read each of its [aborts](Self::note_abort).
-    pub fn forget_aborts(&mut self, watch: SlotWatch) {
-        self.orphans.forget_aborts(watch);
-    }
-
-    /// Whether a transaction of `heir` in `slot` may have other watches than its `own`. Unless it `may_wait`, a doubt aborts it.
-    /// So does a `digest` of its commands that [was aborted](Self::note_abort) before.
-    pub fn judge_transaction(
-        &mut self,
-        now: Now,
-        heir: &mut Heir,
-        slot: u16,
-        own: &[Watch],
-        may_wait: bool,
-        digest: impl FnOnce() -> u32,
-    ) -> Result<Inheritance, Refusal> {
-        let (shard, orphans) = (self.number, self.orphans(now)?);
-        let is_repeated = own.is_empty() && orphans.repeats_abort(heir, slot, now.time, digest);
-        if orphans.aborts(heir, shard, slot, now.time) || is_repeated {
-            return Ok(Inheritance::Broken);
-        }
-        let is_unchanged = |watch: &Watch| self.store.is_unchanged(watch, self.wall_time(now).earliest_ms);
-        Ok(match self.orphans.judge_open(heir, shard, slot, own, is_unchanged) {
-            Inheritance::InDoubt if !may_wait => {
-                self.orphans.suspect(heir, shard, slot, now.time);
-                Inheritance::Broken
-            }
-            inheritance => inheritance,
-        })
-    }
-
-    pub(super) fn orphans(&mut self, now: Now) -> Result<&mut Orphans, Refusal> {
-        let term = Term(self.serving(now)?.epoch);
-        Ok(self.orphans.in_term(term, now.time, self.store.watched_slots().latest()))
-    }
-
-    /// Spares a successor the marks of watches that have ended. If this fails, the successor only marks too much.
-    pub(super) fn pass_on_watches(&mut self, now: Now) {
-        self.trim_watched_slots(now, true);
-    }
-
-    /// Does the same from time to time, for the successor after a crash. Returns when to call again.
-    pub(super) fn review_watches(&mut self, now: Now) -> Time {
-        // This also dates a new leader's marks from the start of its term, and not from its first transaction.
-        if self.orphans(now).is_err() || self.store.watched_slots().latest().slots.is_empty() {
-            return Time::NEVER;
-        }
-        if now.time >= self.orphans.review_at {
-            self.trim_watched_slots(now, false);
-        }
-        self.orphans.review_at
-    }
-
-    fn trim_watched_slots(&mut self, now: Now, forgets_all: bool) {
-        let Ok(orphans) = self.orphans(now) else { return };
-        orphans.review(now.time, forgets_all);
-        let slots = orphans.to_pass_on(now.time);
-        if is_news(&slots, self.store.watched_slots().latest()) {
-            _ = self.log_watched_slots(now, &slots);
-        }
-    }
-
-    fn log_watched_slots(&mut self, now: Now, slots: &Watched) -> Result<(), Refusal> {
+    pub(super) fn log_watched_slots(&mut self, now: Now, slots: &Watched) -> Result<(), Refusal> {
         let (mut ran, mut out) = (Ran::NOTHING, Writer::default());
         let rollback =
             self.run_as_entry(now, Hints::default(), &mut ran, &mut out, |keys, _| keys.set_watched_slots(slots))?;
@@ -491,6 +451,7 @@ impl Shard {
         Clock::prefetch_for_command(field!(this.clock));
         prefetch_at(field!(this.output.woken));
         prefetch_at(field!(this.paused));
+        prefetch_at(field!(this.fence.in_force));
         prefetch_at(field!(this.hash_seed));
         prefetch_at(field!(this.number));
         prefetch_at(field!(this.urgency));
@@ -517,22 +478,45 @@ impl Shard {
     }
 
     /// Logs the deletion of some expired keys. Returns when to continue, or `NEVER` if no more can be deleted now.
-    pub(super) fn expire(&mut self, now: Now, limits: &mut Limits) -> Time {
+    pub(super) fn expire(&mut self, now: Now, flow: &mut Flow) -> Time {
         let now_ms = self.wall_time(now).earliest_ms;
         if !self.has_due_expiry(now_ms) || self.writable(now).is_err() {
             return Time::NEVER;
         }
         let keeps_up = self.leading.as_ref().is_some_and(|it| it.keeps_up(now.time, &self.replica));
         let context = self.context(now);
-        if self.lead().expiry.take_batch(now.time, keeps_up, &mut limits.expiry_turns)
+        if self.lead().expiry.take_batch(now.time, keeps_up, flow.expiry_turns())
             && self.store.expire(context, KEYS_IN_A_BATCH)
         {
             self.propose(now);
         }
         if self.has_due_expiry(now_ms) {
-            self.lead().expiry.next_at(now.time, keeps_up, &mut limits.expiry_turns)
+            self.lead().expiry.next_at(now.time, keeps_up, flow.expiry_turns())
         } else {
             Time::NEVER
+        }
+    }
+
+    /// Logs new deadlines for the lifetimes that this leader gave while its clocks were behind, or seemed to be.
+    #[cold]
+    pub(super) fn mend_short_lives(&mut self) {
+        let now = self.clock.latest();
+        let may_write = self.is_store_current() && !self.leader_transfer.is_closing() && !self.splitting.is_pausing();
+        while let Some(short_lives) = &mut self.short_lives {
+            if short_lives.review(&self.replica, &self.clock) || self.fence.is_for_a_copy() {
+                self.short_lives = None;
+            } else if !may_write {
+                return;
+            } else {
+                match short_lives.mend(&self.replica, now.time, &mut self.store, self.cluster_version) {
+                    Mending::Propose => {
+                        self.propose(now);
+                        self.revoke_credit();
+                    }
+                    Mending::Review => {}
+                    Mending::Wait => return,
+                }
+            }
         }
     }
 
@@ -556,6 +540,11 @@ impl Shard {
         self.lead().ledger.note_refusal(room, memory_room);
         if self.gate(now.time).is_blocked_by_a_snapshot() {
             self.sending.note_blocked_write(self.clock.latest().time);
+        } else if let Some(room) = self.gate(now.time).refused_rest_of_part()
+            && let Some(leading) = &mut self.leading
+            && leading.throttle.note_lack_of_memory(now.time, room, self.replica.config())
+        {
+            self.schedule(Urgency::Awaited);
         }
         Refusal::WindowFull
     }
@@ -626,8 +615,21 @@ impl Shard {
 
     /// Converts the protocol's receipt to a client's.
     #[inline(always)]
-    pub(super) fn for_client(&self, receipt: ed_raft::Receipt) -> Receipt {
-        Receipt { history: receipt.history.0, shard: self.number, epoch: receipt.epoch.0, index: receipt.index.0 }
+    pub(crate) fn for_client(&self, receipt: ed_raft::Receipt) -> Receipt {
+        let history = receipt.history.0 ^ self.fence.in_force.history_mask;
+        Receipt { history, shard: self.number, epoch: receipt.epoch.0, index: receipt.index.0 }
+    }
+
+    /// Converts a client's receipt to the protocol's. One from before a change of role comes out as of no history.
+    pub(crate) fn for_protocol(&self, Receipt { history, epoch, index, .. }: Receipt) -> ed_raft::Receipt {
+        let history = HistoryId(history ^ self.fence.in_force.history_mask);
+        ed_raft::Receipt { history, epoch: Term(epoch), index: Index(index) }
+    }
+
+    /// The history that the shard's receipts and feeds show now. It changes with each recovery, and with each
+    /// [change of role](crate::standby).
+    pub fn receipt_history(&self) -> Option<u64> {
+        Some(self.replica.committed_meta().history()?.0 ^ self.fence.in_force.history_mask)
     }
 }
 
@@ -642,6 +644,9 @@ impl Shard {
         recency: Recency,
         out: &mut Writer,
     ) -> Result<Outcome, Unserved> {
+        if self.is_remote() && self.remote().needs_acks(request.user, &request.program) {
+            return Err(Unserved::ForLeader);
+        }
         if self.leading.is_none() {
             let ((receipt, time), start) = (self.begin_follower_read(now, recency)?, out.len());
             let outcome = request.read_only(&mut self.store, receipt, time, out)?;
@@ -651,10 +656,13 @@ impl Shard {
             }
             return Ok(outcome);
         }
+        if self.store.progress().is_some() {
+            return self.read_copy(now, request, out);
+        }
         let committed = self.serving(now)?;
         self.name_order(committed);
         if recency.since.is_none()
-            && recency.after.is_none_or(|after| has_applied(&self.replica, for_protocol(after)))
+            && recency.after.is_none_or(|after| has_applied(&self.replica, self.for_protocol(after)))
             && let Some((copy, time)) = self.copy_committed(now, &request.program)
         {
             return request.read_only(copy, committed, time, out);
@@ -667,15 +675,15 @@ impl Shard {
     /// On a leader that has speculative writes to the keys of `program`: their committed values, and the time before the
     /// first such write.
     fn copy_committed(&mut self, now: Now, program: &Program) -> Option<(&mut Store, WallTime)> {
-        let (age, index, time) = (self.replica.tail(now.time)?.age, self.replica.last_applied(), self.wall_time(now));
+        let (age, index, time) =
+            (self.replica.tail(now.time)?.age, self.replica.log().last_applied(), self.wall_time(now));
         if time.is_in_doubt() || !self.freshness.allows(age) || program.all_keys(|key| !self.store.is_speculative(key))
         {
             return None;
         }
+        let (earliest_ms, mut work) = (self.time_of_committed(now), Work::LIGHT);
         self.committed_copy.take_if(|copy| copy.index() != index || copy.is_full());
         let copy = self.committed_copy.get_or_insert_with(|| CommittedCopy::new(&self.store, index).into());
-        let (earliest_ms, mut work) =
-            (time.earliest_ms.saturating_sub((age + age / 8).as_millis() as u64 + 1), Work::LIGHT);
         let is_copied = program.all_keys(|key| copy.add(&self.store, key, &mut work));
         is_copied.then(|| (copy.store(), WallTime { earliest_ms, ..time }))
     }
@@ -693,20 +701,30 @@ impl Shard {
 
     /// Makes a reply wait until all that it tells of is durable. A mark in the reply then covers only that.
     fn withhold_speculation(&self, ran: &mut Ran) {
-        ran.last_index = ran.receipt.index;
+        (ran.last_index, ran.withhold, ran.proof) = (ran.receipt.index, None, Proof::Region);
+        self.withhold_until_committed(ran);
+    }
+
+    /// Makes the reply to a read wait at least until all that it tells of has committed.
+    pub fn withhold_until_committed(&self, ran: &mut Ran) {
         let is_at_risk = ran.receipt.index > self.replica.committed_meta().last().index.0;
-        ran.withhold = (is_at_risk && !mutant::on("read-speculation-as-a-replica")).then_some(Withhold::Read);
+        if is_at_risk && !mutant::on("read-speculation-as-a-replica") {
+            ran.withhold.get_or_insert(Withhold::Read);
+        }
     }
 
     /// Returns a receipt that covers a follower's keys, and the time by which they expire.
     fn begin_follower_read(&mut self, now: Now, recency: Recency) -> Result<(Receipt, WallTime), Unserved> {
+        if !mutant::on("read-past-a-deferral") {
+            self.end_deferral();
+        }
         let Recency { after, since } = recency;
         let committed = self.replica.committed_meta().receipt().filter(|_| !self.is_halted() && !self.has_moved_away());
         let receipt = self.for_client(committed.ok_or(Unserved::ForLeader)?);
         if self.freshness.note_read(now.time, since) {
             self.schedule(Urgency::Immediate);
         }
-        let is_behind = after.is_some_and(|after| !has_applied(&self.replica, for_protocol(after)));
+        let is_behind = after.is_some_and(|after| !has_applied(&self.replica, self.for_protocol(after)));
         if self.is_undoing || (is_behind && !mutant::on("read-a-replica-before-the-receipt")) {
             return Err(Unserved::ForLeader);
         }
@@ -729,20 +747,10 @@ impl Shard {
 
     pub(super) fn answer_mark_query(&mut self, now: Now, asker: NodeId, query: MarkQuery) {
         if let Ok(mark) = self.mark(now) {
-            let answer = MarkAnswer { query, mark: for_protocol(mark), time: self.wall_time(now) };
+            let answer = MarkAnswer { query, mark: self.for_protocol(mark), time: self.time_for_reads(now) };
             self.output.peer_messages.push((asker, PeerMessage::MarkAnswer(answer)));
             self.lead().is_read_until = now.time + self.freshness.max_age();
             self.schedule(Urgency::Immediate);
         }
     }
-}
-
-/// Converts a client's receipt to the protocol's.
-pub(super) fn for_protocol(receipt: Receipt) -> ed_raft::Receipt {
-    ed_raft::Receipt { history: HistoryId(receipt.history), epoch: Term(receipt.epoch), index: Index(receipt.index) }
-}
-
-#[cold]
-pub(super) fn failure(error: String) -> Outcome {
-    Outcome::Failed(Box::new(ErrorReply::Other(error.into())))
 }

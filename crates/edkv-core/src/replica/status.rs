@@ -33,7 +33,7 @@ impl Inspection<'_> {
         let Gate { now, replica, store, .. } = self.gate;
         let committed_meta = replica.committed_meta();
         let tail = replica.tail(now).unwrap_or_default();
-        let lag_of = |member: &Member| replica.lag(member.id).and_then(|lag| Some((name_of(member.id)?, lag)));
+        let lag_of = |member: &Member| replica.peers().lag(member.id).and_then(|lag| Some((name_of(member.id)?, lag)));
         // A voter counts towards the quorum even if the placement has forgotten it.
         let name_or_number = |member: &Member| name_of(member.id).unwrap_or_else(|| format!("#{}", member.id.0));
         let set_aside = replica.membership().voters().filter(|voter| voter.standing != Standing::Good);
@@ -47,16 +47,20 @@ impl Inspection<'_> {
             },
             term: replica.term().0,
             epoch: committed_meta.epoch().0,
-            leader: replica.possible_leader(now).and_then(&name_of),
+            leader: replica.status().possible_leader(now).and_then(&name_of),
             serving: self.serving.is_ok(),
-            verified: replica.is_verified(),
-            has_lost_data: replica.disk_state().status.has_lost_data(),
+            verified: replica.status().is_verified(),
+            has_lost_data: replica.status().disk_state().status.has_lost_data(),
             voters: replica.membership().voters().map(name_or_number).collect(),
             sharers: replica.membership().sharers().map(name_or_number).collect(),
             leaver: replica.membership().leaver().map(name_or_number),
             set_aside: set_aside.clone().map(name_or_number).collect(),
+            trusted: replica.committed_meta().membership().trusted().map(name_or_number).collect(),
             written_off: set_aside.filter(|voter| voter.standing == Standing::WrittenOff).map(name_or_number).collect(),
-            below_floor: replica.is_below_floor().then(|| self.moving.holders().filter_map(&name_of).collect()),
+            below_floor: replica
+                .status()
+                .is_below_floor()
+                .then(|| self.moving.holders().filter_map(&name_of).collect()),
             history: committed_meta.history().map(|history| format!("{:016x}", history.0)),
             is_recovered: committed_meta.seeded_in().is_some(),
             life: match self.life {
@@ -68,11 +72,14 @@ impl Inspection<'_> {
             fenced_for: self.fenced_for.map(|history| format!("{:016x}", history.0)),
             logged_rules: None,
             durable_keys_version: if rule == self.wanted_rule { rule.version } else { 0 },
+            role_order: store.role(),
             last_term: replica.last().term.0,
             last_index: replica.last().index.0,
             commit_index: committed_meta.last().index.0,
             keys: store.len() as u64,
             hides_keys: false,
+            copy: None,
+            standby: None,
             window_entries: tail.entries,
             memory_bytes: store.memory() as u64,
             window_bytes: tail.bytes,
@@ -84,11 +91,11 @@ impl Inspection<'_> {
             queue_micros: self.leading.map_or(0, |it| it.sender.queue().as_micros() as u64),
             lags: replica.membership().members().iter().filter_map(lag_of).collect(),
             is_home: replica.config().preferred,
-            suspects_data_loss: replica.suspects_data_loss(),
+            suspects_data_loss: replica.status().suspects_data_loss(),
             cuts: committed_meta.epochs().iter().filter(|epoch| epoch.ending == Some(Ending::Cut)).count() as u64,
             lacks_slots: false,
-            is_asleep: replica.is_asleep(),
-            death_notices_used: replica.death_notices_used(),
+            is_asleep: replica.status().is_asleep(),
+            death_notices_used: replica.status().death_notices_used(),
             problem: self.problem().map(str::to_owned),
         }
     }
@@ -100,7 +107,7 @@ impl Inspection<'_> {
         let replica = self.gate.replica;
         let room = self.gate.room();
         Some(match self.serving {
-            _ if replica.conflicts_with().is_some() => {
+            _ if replica.status().conflicts_with().is_some() => {
                 "a leader's log contradicts what this replica has committed, so it refuses that leader: old disks have \
                  come back, and synced data may be only here; copy this node's data directory before wiping it"
             }
@@ -108,7 +115,7 @@ impl Inspection<'_> {
                 "this replica needs a snapshot, and waits for the memory to hold it; if this lasts, raise max_memory, \
                  delete keys, or move shards off the node"
             }
-            _ if replica.suspects_data_loss() => {
+            _ if replica.status().suspects_data_loss() => {
                 "half or more of its replicas have lost their disks, so synced data may be gone and it will not serve"
             }
             Ok(()) if room.is_ok() => return None,
@@ -128,7 +135,7 @@ impl Inspection<'_> {
                 "it has no leader, and this replica is empty, so it must be filled from another: \
                  start or reconnect the missing nodes"
             }
-            Err(Refusal::NotLeader(None)) if replica.is_below_floor() => {
+            Err(Refusal::NotLeader(None)) if replica.status().is_below_floor() => {
                 "it has no leader, and this replica has missed a move, so it must be filled from another: \
                  start or reconnect the missing nodes"
             }
@@ -136,7 +143,7 @@ impl Inspection<'_> {
                 "it has no leader, and a replica that was long absent counts only after the others have taken it back: \
                  start or reconnect the missing nodes"
             }
-            Err(Refusal::NotLeader(None)) if replica.is_verified() => {
+            Err(Refusal::NotLeader(None)) if replica.status().is_verified() => {
                 "it has no leader; an election needs a majority of verified replicas, or every replica: \
                  start or reconnect the missing nodes"
             }
@@ -144,7 +151,7 @@ impl Inspection<'_> {
                 "it has no leader, and nothing shows that this replica's disk is current, so its vote counts only if \
                  every replica agrees: start or reconnect the missing nodes"
             }
-            Err(Refusal::NotLeader(Some(_))) => match replica.disk_state().status {
+            Err(Refusal::NotLeader(Some(_))) => match replica.status().disk_state().status {
                 Status::Verified(_) if self.is_ready => return None,
                 // A follower that is left behind is offered no snapshot.
                 _ if self.gate.lacks_memory_to_catch_up() => {

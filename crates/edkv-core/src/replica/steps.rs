@@ -4,7 +4,22 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::Action;
+use super::DataCommand;
+
+/// What a shard does for a [`Step`].
+#[derive(Clone, Copy)]
+pub enum Action {
+    /// Runs the command.
+    Run(DataCommand),
+    /// Has the request's [`Interpreter`](super::Interpreter) run the script.
+    Script,
+    /// Leaves a blank for [`Ran::mark`](super::Ran::mark).
+    Mark,
+    /// Replies `OK` to the `ED.ONCE` that names the transaction.
+    Once,
+    /// Leaves a blank for a command without keys, which the caller runs afterwards.
+    Skip,
+}
 
 /// The commands of a `MULTI`, in order.
 #[derive(Default)]

@@ -1,51 +1,31 @@
-//! Durability queries (sync and fate), consumers of the feed, and other blocked clients.
+//! Durability queries (sync and fate), consumers of the feed, other blocked clients, and watches.
 //!
-//! The client keeps its own [`Wait`], and calls [`Shard::ask`] again when woken. The shard keeps only a waker, so a
-//! closed connection or an ended term leaves no state that could get a wrong answer.
+//! The client keeps its own [`Wait`], and calls [`Shard::ask`] again when woken. For a wait the shard keeps only a waker,
+//! so a closed connection or an ended term leaves no state that could get a wrong answer.
 
 use std::task::Waker;
 use std::time::Duration;
 
-use ed_raft::{Barrier, BarrierState, Cut, Fate, Refusal, SyncError, Time};
-use edkv_store::{FeedChanges, Prefixes, Unreadable};
+use ed_raft::{Barrier, BarrierState, Cut, Fate, Refusal, SyncError, Term, Time};
+use edkv_store::{FeedChanges, Prefixes, Unreadable, Watch, Watched};
 use edkv_wire::{FeedId, Loss, Receipt};
 
-use super::serving::for_protocol;
-use super::{FeedError, Now, Shard, Urgency};
+use super::orphans::{Orphans, is_news};
+use super::remote::{Owed, Remote};
+use super::{DurabilityQuery, DurabilityResult, FeedError, Heir, Inheritance, Now, Shard, SlotWatch, Urgency};
 use crate::lineage;
+use crate::standby::Proof;
 use crate::waiters::KeyWait;
 
 /// The capacity that the list of waiters keeps after a crowd has gone. No connection is charged for it by then.
 const KEPT_WAITERS: usize = 64;
-
-/// A client's query. Any receipt in the query must be from this shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DurabilityQuery {
-    /// Asks whether every write acknowledged from this receipt's epoch onwards is durable. `None` covers the whole
-    /// history.
-    Sync(Option<Receipt>),
-    /// Asks whether this receipt is durable.
-    Fate(Receipt),
-    /// Like `Fate`, for a receipt that this replica has just issued. Needs no barrier, so it is never refused.
-    Durable(Receipt),
-}
-
-/// The answer to a [`DurabilityQuery`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DurabilityResult {
-    /// The writes are durable. After a sync, holds the receipt to sync from next time.
-    Durable(Receipt),
-    /// The query covers a cut.
-    Lost(Loss),
-    /// The receipt is not from this shard.
-    NeverIssued,
-}
 
 /// A query in progress.
 #[derive(Clone, Copy, Debug)]
 pub struct Wait {
     query: DurabilityQuery,
     barrier: Option<Barrier>,
+    owed: Owed,
 }
 
 /// The condition that a blocked client waits for.
@@ -83,9 +63,19 @@ impl Waiter {
 }
 
 impl Wait {
-    /// Starts a query.
+    /// Starts a query whose result confirms something.
     pub fn new(query: DurabilityQuery) -> Self {
-        Self { query, barrier: None }
+        Self::with_proof(query, Proof::Reign)
+    }
+
+    /// Starts a query that needs only `proof` of the standby.
+    pub fn with_proof(query: DurabilityQuery, proof: Proof) -> Self {
+        Self { query, barrier: None, owed: Owed::new(proof) }
+    }
+
+    /// What it needs of the standby.
+    pub fn proof(&self) -> Proof {
+        self.owed.proof
     }
 
     /// What was asked.
@@ -98,6 +88,32 @@ impl Shard {
     /// Returns the result, or `None` if the client should wait and ask again. After a refusal, the client may retry on
     /// any node.
     pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<DurabilityResult>, Refusal> {
+        let result = self.ask_in_region(now, wait);
+        if wait.owed.proof == Proof::Region || !self.is_remote() {
+            wait.owed = Owed::new(wait.owed.proof);
+            return result;
+        }
+        wait.owed.claim(wait.query, result?, &self.replica, &mut self.acks);
+        Ok(result?.filter(|_| self.remote().is_paid(wait.query, &wait.owed)))
+    }
+
+    /// Whether a confirmation needs the standby's ack.
+    #[inline]
+    pub fn is_remote(&self) -> bool {
+        self.store.is_remote()
+    }
+
+    /// What a command on the whole shard needs.
+    pub fn proof_for_scans(&self) -> Proof {
+        if self.store.has_durable_keys() { Proof::Copy } else { Proof::Region }
+    }
+
+    pub(crate) fn remote(&self) -> Remote<'_> {
+        let (rule_version, history) = (self.durable_keys.rule().version, self.receipt_history());
+        Remote { replica: &self.replica, store: &self.store, acks: &self.acks, rule_version, history }
+    }
+
+    fn ask_in_region(&mut self, now: Now, wait: &mut Wait) -> Result<Option<DurabilityResult>, Refusal> {
         let is_sync = matches!(wait.query, DurabilityQuery::Sync(_));
         if self.is_halted() || (is_sync && self.splitting.may_hide_a_child(&self.replica)) {
             return self.serving(now).and(Err(Refusal::NotLeader(None)));
@@ -128,7 +144,7 @@ impl Shard {
 
     /// Ends that hold. Returns whether this replica has committed nothing beyond `point` meanwhile, and still leads.
     pub fn release_commits(&mut self, now: Now, point: Receipt) -> bool {
-        let has_held = self.replica.end_hold(for_protocol(point));
+        let has_held = self.replica.end_hold(self.for_protocol(point));
         self.after_step(now, false, self.slice(false));
         has_held
     }
@@ -167,6 +183,14 @@ impl Shard {
     /// Whether a client waits for anything but another client's write.
     pub(super) fn has_waiting_command(&self) -> bool {
         self.waiters.iter().any(|waiter| !matches!(waiter.awaited, Awaited::Feed(Some(_))))
+    }
+
+    /// Whether a write has committed, and its reply only waits for an ack.
+    pub(super) fn has_write_that_awaits_the_standby(&self) -> bool {
+        self.waiters.iter().any(|waiter| match waiter.awaited {
+            Awaited::Durability(Wait { query: DurabilityQuery::Durable(_), owed, .. }) => owed.is_all_that_is_left(),
+            _ => false,
+        })
     }
 
     /// Whether a write is blocked by flow control.
@@ -210,7 +234,10 @@ impl Shard {
 
     fn is_wait_over(&self, now: Now, awaited: Awaited) -> bool {
         match awaited {
-            Awaited::Durability(Wait { query, barrier }) => {
+            Awaited::Durability(Wait { query, owed, .. }) if owed.is_all_that_is_left() => {
+                self.remote().has_news_for(query, &owed)
+            }
+            Awaited::Durability(Wait { query, barrier, .. }) => {
                 barrier.is_some_and(|barrier| self.replica.barrier_state(barrier) != BarrierState::Waiting)
                     || self.known(now, query).is_some()
             }
@@ -241,16 +268,17 @@ impl Shard {
 
     /// The result for one receipt, if the table of epochs already has it.
     fn recorded(&self, receipt: Receipt) -> Option<DurabilityResult> {
-        match self.replica.committed_meta().fate(for_protocol(receipt)) {
+        match self.replica.committed_meta().fate(self.for_protocol(receipt)) {
             Fate::Durable => Some(DurabilityResult::Durable(receipt)),
             Fate::Lost(cut) => Some(self.lost(cut)),
             Fate::Open => None,
         }
     }
 
-    fn synced(&self, from: Option<Receipt>) -> DurabilityResult {
-        match self.replica.committed_meta().sync(from.map(for_protocol)) {
-            Ok(receipt) => DurabilityResult::Durable(self.for_client(receipt)),
+    /// The result of a sync from `from`, as far as the epochs that have ended show it.
+    pub(super) fn synced(&self, from: Option<Receipt>) -> DurabilityResult {
+        match self.replica.committed_meta().sync(from.map(|from| self.for_protocol(from))) {
+            Ok(receipt) => DurabilityResult::Durable(self.remote().confirmed_part(self.for_client(receipt))),
             Err(SyncError::Lost(cut)) => self.lost(cut),
             Err(SyncError::NeverIssued) => DurabilityResult::NeverIssued,
         }
@@ -272,14 +300,10 @@ impl Shard {
         }))
     }
 
-    /// Like [`Self::feed_end`], for a consumer that asks through a key of `slot`.
-    pub fn locate_feed(&mut self, now: Now, slot: u16) -> Result<Result<(u64, FeedId), FeedError>, Refusal> {
-        Ok(self.feed_end(now)?.inspect(|&(era, _)| _ = self.feed.located.insert(slot, era)))
-    }
-
-    /// The era that this replica's last [`Self::locate_feed`] for `slot` gave.
-    pub fn located_era(&self, slot: u16) -> Option<u64> {
-        self.feed.located.get(&slot).copied()
+    /// By slot, the era that this replica has last told a consumer to read. Only a cluster that may still have nodes of
+    /// 0.1.0 keeps it.
+    pub fn located_eras(&mut self) -> &mut std::collections::BTreeMap<u16, u64> {
+        &mut self.feed.located
     }
 
     /// The durable changes that follow `after` in `era`, for a consumer of the `wanted` keys.
@@ -313,6 +337,118 @@ impl Shard {
             Ok(Ok((_, end))) => Some(end) > seen,
             Ok(Err(FeedError::Starting)) => seen.is_some(),
             Ok(Err(_)) | Err(_) => true,
+        }
+    }
+}
+
+/// Clients' watches. A `WATCH` waits for its transaction, and may outlive its connection and its leader: see `orphans.rs`.
+impl Shard {
+    /// Starts to watch a key. The watch breaks if this replica stops leading.
+    pub fn watch_key(&mut self, now: Now, key: &[u8]) -> Result<Watch, Refusal> {
+        self.serving(now)?;
+        Ok(self.store.watch(key, self.time_for_reads(now).earliest_ms))
+    }
+
+    /// Ends a watch.
+    pub fn unwatch_key(&mut self, watch: Watch) {
+        self.store.unwatch(watch);
+    }
+
+    /// Prepares a watch in `slot`. If a next leader might not know of the slot yet, returns a receipt: call again once that
+    /// is durable.
+    pub fn watch_slot(&mut self, now: Now, slot: u16) -> Result<Option<Receipt>, Refusal> {
+        self.orphans(now)?.linger(slot, now.time);
+        let logged = self.store.watched_slots();
+        if logged.surely_has(slot) {
+            return Ok(None);
+        }
+        if !logged.latest().slots.contains(slot) {
+            let slots = logged.latest().slots.iter().chain([slot]).collect();
+            self.log_watched_slots(now, &Watched { slots, ..logged.latest().clone() })?;
+        }
+        if mutant::on("watch-before-its-slot-is-durable") { Ok(None) } else { self.mark(now).map(Some) }
+    }
+
+    /// Adds `keys` to a connection's watches, once [their slot is ready](Self::watch_slot).
+    pub fn open_watch(&mut self, now: Now, watch: SlotWatch, keys: &[Watch]) {
+        self.orphans.open(watch, keys, now.time);
+    }
+
+    /// Ends what [`Self::open_watch`] has begun.
+    pub fn close_watch(&mut self, now: Now, watch: SlotWatch) {
+        self.orphans.close(watch, now.time).into_iter().for_each(|key| self.store.unwatch(key));
+    }
+
+    /// Notes that a connection with a watch in `slot` has broken.
+    pub fn orphan_watch(&mut self, now: Now, slot: u16) {
+        // This holds without a lease too. A term that has not begun to serve will mark the slot by itself.
+        self.orphans.mark(slot, now.time);
+    }
+
+    /// Notes that `watch` has aborted its transaction, whose commands have this `digest`.
+    pub fn note_abort(&mut self, watch: SlotWatch, digest: u32) {
+        self.orphans.note_abort(watch, digest);
+    }
+
+    /// Notes that the client of `watch` has read each of its [aborts](Self::note_abort).
+    pub fn forget_aborts(&mut self, watch: SlotWatch) {
+        self.orphans.forget_aborts(watch);
+    }
+
+    /// Whether a transaction of `heir` in `slot` may have other watches than its `own`. Unless it `may_wait`, a doubt aborts it.
+    /// So does a `digest` of its commands that [was aborted](Self::note_abort) before.
+    pub fn judge_transaction(
+        &mut self,
+        now: Now,
+        heir: &mut Heir,
+        slot: u16,
+        own: &[Watch],
+        may_wait: bool,
+        digest: impl FnOnce() -> u32,
+    ) -> Result<Inheritance, Refusal> {
+        let (shard, orphans) = (self.number, self.orphans(now)?);
+        let is_repeated = own.is_empty() && orphans.repeats_abort(heir, slot, now.time, digest);
+        if orphans.aborts(heir, shard, slot, now.time) || is_repeated {
+            return Ok(Inheritance::Broken);
+        }
+        let is_unchanged = |watch: &Watch| self.store.is_unchanged(watch, self.wall_time(now).earliest_ms);
+        Ok(match self.orphans.judge_open(heir, shard, slot, own, is_unchanged) {
+            Inheritance::InDoubt if !may_wait => {
+                self.orphans.suspect(heir, shard, slot, now.time);
+                Inheritance::Broken
+            }
+            inheritance => inheritance,
+        })
+    }
+
+    pub(super) fn orphans(&mut self, now: Now) -> Result<&mut Orphans, Refusal> {
+        let term = Term(self.serving(now)?.epoch);
+        Ok(self.orphans.in_term(term, now.time, self.store.watched_slots().latest()))
+    }
+
+    /// Spares a successor the marks of watches that have ended. If this fails, the successor only marks too much.
+    pub(super) fn pass_on_watches(&mut self, now: Now) {
+        self.trim_watched_slots(now, true);
+    }
+
+    /// Does the same from time to time, for the successor after a crash. Returns when to call again.
+    pub(super) fn review_watches(&mut self, now: Now) -> Time {
+        // This also dates a new leader's marks from the start of its term, and not from its first transaction.
+        if self.orphans(now).is_err() || self.store.watched_slots().latest().slots.is_empty() {
+            return Time::NEVER;
+        }
+        if now.time >= self.orphans.review_at {
+            self.trim_watched_slots(now, false);
+        }
+        self.orphans.review_at
+    }
+
+    fn trim_watched_slots(&mut self, now: Now, forgets_all: bool) {
+        let Ok(orphans) = self.orphans(now) else { return };
+        orphans.review(now.time, forgets_all);
+        let slots = orphans.to_pass_on(now.time);
+        if is_news(&slots, self.store.watched_slots().latest()) {
+            _ = self.log_watched_slots(now, &slots);
         }
     }
 }

@@ -25,7 +25,7 @@ fn assert_whole(machines: &Machines, keys: usize) -> ClusterId {
         assert_eq!(machine.stage(), Stage::Sealed(placement.cluster_id));
         for shard in machine.replicas() {
             assert_eq!(shard.replica().committed_meta().history(), Some(HistoryId(placement.cluster_id.0)));
-            assert_eq!(shard.replica().disk_state().status, Status::Unverified);
+            assert_eq!(shard.replica().status().disk_state().status, Status::Unverified);
             sizes.entry(shard.number()).or_default().push(shard.store().len());
         }
     }

@@ -1,5 +1,7 @@
 //! A replica applies or undoes a large backlog in slices, and serves no client meanwhile.
 
+use std::time::Duration;
+
 use edkv_wire::resp::Writer;
 
 use crate::group::Group;
@@ -16,6 +18,23 @@ impl Group {
             self.shards[0].execute(self.now, &mut Writer::default(), |keys, out| keys.run(mset, &args, out)).unwrap();
         }
         assert_eq!(self.shards[0].store().len(), KEYS);
+    }
+
+    /// Node 1 is cut off, and has missed a thousand entries that take many slices to apply.
+    fn with_slow_entries_for_node_1() -> Self {
+        let mut group = Self::new();
+        let (expire, args) = (edkv_store::lookup(b"expire").unwrap(), [&b"expire"[..], b"blob", b"3600"]);
+        group.set(0, b"blob", &vec![0; 4 << 20]).unwrap();
+        group.wait();
+        group.cut_off.insert(1);
+        // Each of these small entries copies the value. A later version would pad them.
+        group.shards[0].set_cluster_version(edkv_wire::Version::SECOND);
+        for _ in 0..1000 {
+            let leader = &mut group.shards[0];
+            leader.execute(group.now, &mut Writer::default(), |keys, out| keys.run(expire, &args, out)).unwrap();
+            group.tick();
+        }
+        group
     }
 
     /// Ticks until `node` has this many keys. Returns whether an intermediate count was seen.
@@ -52,17 +71,17 @@ fn a_leader_that_steps_down_undoes_a_long_tail_in_slices() {
 
 #[test]
 fn a_home_that_has_yet_to_apply_its_log_is_not_handed_the_lead() {
-    let mut group = Group::new();
-    let (expire, args) = (edkv_store::lookup(b"expire").unwrap(), [&b"expire"[..], b"blob", b"3600"]);
-    group.set(0, b"blob", &vec![0; 4 << 20]).unwrap();
-    group.wait();
-    group.cut_off.insert(1);
-    // Each of these small entries copies the value. A later version would pad them.
-    group.shards[0].set_cluster_version(edkv_wire::Version::SECOND);
-    for _ in 0..1000 {
-        group.shards[0].execute(group.now, &mut Writer::default(), |keys, out| keys.run(expire, &args, out)).unwrap();
-        group.tick();
-    }
+    return_home(Group::with_slow_entries_for_node_1());
+}
+
+#[test]
+fn a_home_that_defers_slow_entries_is_not_handed_the_lead() {
+    let mut group = Group::with_slow_entries_for_node_1();
+    group.shards[1].allow_deferral(1);
+    return_home(group);
+}
+
+fn return_home(mut group: Group) {
     group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(1)));
     group.cut_off.clear();
 
@@ -70,9 +89,38 @@ fn a_home_that_has_yet_to_apply_its_log_is_not_handed_the_lead() {
     for _ in 0..2000 {
         group.tick();
         let home = &group.shards[1];
-        applying += u32::from(!home.replica().is_applied());
+        applying += u32::from(!home.replica().log().is_applied());
         pause += u32::from(!group.shards.iter().any(|shard| shard.is_serving(group.now)));
     }
     assert!(applying > 20 && pause < 10, "{applying} ms of applying, and a pause of {pause} ms");
     assert!(group.shards[1].is_serving(group.now));
+}
+
+#[test]
+fn a_new_leader_serves_nobody_until_it_has_applied_its_log() {
+    let mut group = Group::with_slow_entries_for_node_1();
+    group.shards[1].allow_deferral(1);
+    // Only node 1 gets the last put, so no other can win.
+    group.cut_off = [2].into();
+    group.set(0, b"last", b"").unwrap();
+    let last = group.shards[0].replica().last();
+    assert!((0..1000).any(|_| (group.tick(), group.shards[1].replica().committed_meta().last() == last).1));
+    group.cut_off = [0].into();
+
+    let mut was_ahead_of_its_store = false;
+    for _ in 0..2000 {
+        // The nodes get few turns, so the election ends before the applying does.
+        if group.shards[1].replica().leading().is_none() {
+            group.now.time = group.now.time + Duration::from_millis(49);
+            group.now.unix_ms += 49;
+        }
+        group.tick();
+        let heir = &group.shards[1];
+        if heir.is_serving(group.now) {
+            assert_eq!(heir.store().len(), 2, "the new leader lacks a durable key");
+            return assert!(was_ahead_of_its_store);
+        }
+        was_ahead_of_its_store |= heir.replica().serving(group.now.time).is_ok() && heir.store().len() < 2;
+    }
+    panic!("node 1 never served");
 }

@@ -607,7 +607,7 @@ fn a_full_follower_that_was_left_behind_commits_the_tail_when_the_other_fails() 
     group.cut_off.insert(1);
     group.set(0, b"second", b"v").unwrap();
     group.wait();
-    assert!(group.shards[0].replica().is_all_committed());
+    assert!(group.shards[0].replica().log().is_all_committed());
     group.set(0, b"third", b"v").unwrap();
     assert_eq!([0, 2].map(|node| group.shards[node].store().len()), [2, 2]);
 }
@@ -662,4 +662,27 @@ fn large_copies_on_two_shards_at_once_take_no_more_than_a_follower_has_free() {
         _ = group.shards[0].execute(group.now, &mut Writer::default(), |keys, out| keys.run(copy, &args, out));
     }
     assert!(wait_within_limit(&mut groups) <= LIMIT, "known issue: copies on two shards pass a follower's limit");
+}
+
+#[test]
+fn durable_keys_grow_only_while_the_leader_and_each_needed_follower_have_a_reserve() {
+    for (reserves, is_taken) in [([1, 1, 1], true), ([0, 1, 1], false), ([1, 1, 0], false)] {
+        let mut group = Group::new();
+        for (shard, mib) in group.shards.iter_mut().zip(reserves) {
+            shard.set_durable_rule(edkv_store::DurableRule {
+                is_remote: false,
+                version: 1,
+                patterns: "fare".into(),
+                users: String::new(),
+            });
+            let free_in_reserve = mib << 20;
+            shard.set_budget(Budget { free_for_keys: 0, free_in_reserve, ..Budget::default() });
+            shard.set_shortage(Shortage { free_for_keys: Some(0), free_in_reserve, ..Shortage::default() });
+        }
+        group.wait();
+        group.set(0, b"ping", b"v").unwrap();
+        assert_eq!(group.shards[0].store().len(), 0);
+        group.set(0, b"fare", b"v").unwrap();
+        assert_eq!(group.shards[0].store().len(), usize::from(is_taken), "{reserves:?}");
+    }
 }

@@ -444,7 +444,7 @@ fn new_replicas_on_running_nodes_confirm_no_step() {
         group.start(node as u32, None);
         group.shards[node].share_leases(group.leases[node].0.clone());
         (0..2).for_each(|_| group.wait());
-        assert!(group.shards[node].replica().is_verified());
+        assert!(group.shards[node].replica().status().is_verified());
     }
     assert_eq!(group.kept_in_doubt(0), 1);
 }

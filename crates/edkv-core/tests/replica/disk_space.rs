@@ -124,7 +124,7 @@ fn a_follower_that_was_left_behind_takes_the_entries_that_a_commit_needs_only_if
         }
         delete(&mut group, 0..1);
         wait(&mut group);
-        let outcome = (group.shards[0].replica().is_all_committed(), group.shards[2].store().len());
+        let outcome = (group.shards[0].replica().log().is_all_committed(), group.shards[2].store().len());
         assert_eq!(outcome, if room > MIB { (true, 2) } else { (false, 0) });
     }
 }

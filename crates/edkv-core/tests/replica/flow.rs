@@ -173,7 +173,7 @@ fn a_follower_puts_off_its_flushes_only_while_nobody_waits_on_its_leaders_node()
             received_from: &mut |_| 0,
         };
         round.poll(&mut group.shards[1], conditions);
-        assert_eq!(round.flushes.put_off(group.now.time, 1, LONGEST_BEAT).is_some(), is_unawaited);
+        assert_eq!(round.flow.put_off_flush(group.now.time, 1, LONGEST_BEAT).is_some(), is_unawaited);
     }
 }
 
@@ -246,6 +246,17 @@ fn a_burst_that_queues_for_less_than_an_interval_holds_no_put() {
 }
 
 #[test]
+fn a_queue_that_drains_holds_no_put_but_one_that_stays_does() {
+    let held = [14, 20].map(|puts| {
+        let (mut group, mut client) = (with_narrow_disks(&[1, 2]), Client::default());
+        run(&mut group, 1, &mut [(&mut client, 1400)]);
+        run(&mut group, 600, &mut [(&mut client, puts)]);
+        client.throttled > 0
+    });
+    assert_eq!(held, [false, true]);
+}
+
+#[test]
 fn a_follower_catches_up_under_a_flood() {
     let (mut group, mut flood) = (with_narrow_disks(&[1]), Client::default());
     group.cut_off.insert(2);
@@ -253,7 +264,7 @@ fn a_follower_catches_up_under_a_flood() {
     group.cut_off.clear();
     group.disk_rates.insert(2, 2 * DISK_BYTES_PER_SECOND);
     run(&mut group, 2000, &mut [(&mut flood, 200)]);
-    let lag = group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap();
+    let lag = group.shards[0].replica().peers().lag(ed_raft::NodeId(2)).unwrap();
     assert!(lag < 1000, "the follower lacks {lag} entries");
 }
 
@@ -265,7 +276,7 @@ fn a_follower_that_is_no_faster_than_the_quorum_catches_up_under_a_flood() {
     run(&mut group, 100, &mut [(&mut flood, 200)]);
     group.cut_off.clear();
     run(&mut group, 2000, &mut [(&mut flood, 200)]);
-    let lag = group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap();
+    let lag = group.shards[0].replica().peers().lag(ed_raft::NodeId(2)).unwrap();
     assert!(lag < 500, "the follower lacks {lag} entries");
 }
 
@@ -279,7 +290,7 @@ fn flood_unreported(disks: [u64; 2]) -> (u64, u64) {
         let lags = (0..millis).map(|_| {
             flood.send(&mut group, 60);
             group.tick();
-            group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap()
+            group.shards[0].replica().peers().lag(ed_raft::NodeId(2)).unwrap()
         });
         let lag = lags.max().unwrap();
         ((u64::from(flood.taken) * VALUE.len() as u64 * 1000 / millis) >> 20, lag)
@@ -326,7 +337,7 @@ fn catching_up_gathers_speed_although_every_flush_is_slow() {
     group.slow_disks.insert(2, INTERVAL);
     group.shards[2].set_load(Load::new(Duration::ZERO, INTERVAL, 0));
     (0..3).for_each(|_| group.wait());
-    assert_eq!(group.shards[0].replica().lag(ed_raft::NodeId(2)), Some(0));
+    assert_eq!(group.shards[0].replica().peers().lag(ed_raft::NodeId(2)), Some(0));
 }
 
 #[test]
@@ -342,7 +353,7 @@ fn catching_up_gathers_speed_although_the_follower_often_stalls() {
         group.cut_off.insert(2);
         run(&mut group, 220, &mut []);
     }
-    assert_eq!(group.shards[0].replica().lag(ed_raft::NodeId(2)), Some(0));
+    assert_eq!(group.shards[0].replica().peers().lag(ed_raft::NodeId(2)), Some(0));
 }
 
 #[test]

@@ -20,6 +20,7 @@ impl Group {
             program: Program::One(command, &args, None),
             work: Work::LIGHT,
             writer: None,
+            link: Default::default(),
             user: Actor { name: "default", is_durable: false },
             ran: &mut ran,
         };
@@ -43,7 +44,7 @@ fn a_sleeping_shard_is_read_at_once_without_waking_and_is_never_polled_once_the_
         let polls = group.polls;
         group.pass(pause_ms * MS);
         assert_eq!(group.read_replica(1, "EXISTS key").as_deref(), Ok("0"));
-        assert!(group.shards[0].replica().is_asleep());
+        assert!(group.shards[0].replica().status().is_asleep());
         assert!(group.polls - polls <= 2 * u64::from(pause_ms / 166 + 1));
     }
     group.pass(31_000 * MS);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::{AppendEntries, Body, Boot, Config, ENTRY_WEIGHT, Floor, HistoryId, Message, NodeId, Refusal, Time};
-use edkv_core::flow::Limits;
+use edkv_core::flow::{Flow, TailBudget};
 use edkv_core::leases::{Duties, Leases, NodeState};
 use edkv_core::replica::{
     FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, Start, Target, Urgency, Zones, create_replicas,
@@ -17,7 +17,7 @@ use edkv_wire::resp::Writer;
 /// disks take none unless they are made slow.
 pub(crate) struct Group {
     pub(crate) shards: Vec<Shard>,
-    pub(crate) limits: Vec<Limits>,
+    pub(crate) flows: Vec<Flow>,
     pub(crate) now: Now,
     pub(crate) cut_off: BTreeSet<u32>,
     /// Collects the messages to and from those nodes, each with its sender and receiver.
@@ -65,7 +65,13 @@ impl Group {
 
     /// The same, for the group with this number.
     pub(crate) fn asleep_as(shard: u32) -> Self {
+        Self::asleep_beside(shard, &TailBudget::default())
+    }
+
+    /// The same, with a leader that shares its node's budget for `tails` with other groups' leaders.
+    pub(crate) fn asleep_beside(shard: u32, tails: &TailBudget) -> Self {
         let mut group = Self::numbered(shard, None, 0);
+        group.flows[0] = Flow::sharing(tails.clone(), Default::default());
         for (seed, shard) in (0..).zip(&mut group.shards) {
             let leases = Arc::new(Leases::new(seed));
             shard.share_leases(leases.clone());
@@ -73,7 +79,7 @@ impl Group {
         }
         group.wait();
         group.wait();
-        assert!(group.shards[0].replica().is_asleep());
+        assert!(group.shards[0].replica().status().is_asleep());
         group
     }
 
@@ -105,7 +111,7 @@ impl Group {
         };
         Self {
             shards: (0..4).map(start).collect(),
-            limits: (0..4).map(|_| Limits::default()).collect(),
+            flows: (0..4).map(|_| Flow::default()).collect(),
             now,
             cut_off: BTreeSet::new(),
             largest_entries: BTreeMap::new(),
@@ -182,7 +188,7 @@ impl Group {
             *old = shard;
         } else {
             self.shards.push(shard);
-            self.limits.push(Limits::default());
+            self.flows.push(Flow::default());
         }
     }
 
@@ -240,7 +246,7 @@ impl Group {
         self.polls += u64::from(node < 3 && !self.cut_off.contains(&node));
         let now = self.clocks_of(node);
         let (shard, mut output, mut peer_messages) = (&mut self.shards[node as usize], Output::default(), Vec::new());
-        let due = shard.poll_ready(now, true, &mut self.limits[node as usize], &mut output);
+        let due = shard.poll_ready(now, true, &mut self.flows[node as usize], &mut output);
         self.leases.get_mut(node as usize).into_iter().for_each(|it| it.1 = due);
         let mut batch = Batch::new();
         if let Some(token) = output.deliver(0, &mut batch, |to, peer_message| peer_messages.push((to, peer_message))) {

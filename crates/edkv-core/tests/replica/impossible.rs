@@ -9,7 +9,7 @@ use crate::group::Group;
 /// The append that `from` would send to `to` if `from` led and had committed `entry`.
 fn append(group: &Group, from: usize, to: u32, entry: Run) -> PeerMessage {
     let sender = group.shards[from].replica();
-    let (term, disk_state, history) = (sender.term(), sender.disk_state(), sender.committed_meta().history());
+    let (term, disk_state, history) = (sender.term(), sender.status().disk_state(), sender.committed_meta().history());
     let (previous, commit) = (sender.last(), sender.last().index + 1);
     let append = AppendEntries {
         round_id: RoundId::default(),
@@ -56,7 +56,7 @@ fn an_effect_that_cannot_be_decoded_halts_the_replica() {
         let (mut group, mut output) = (Group::new(), Output::default());
         let message = append(&group, 0, 1, data(group.shards[0].replica().term(), effect));
         group.shards[1].receive(group.now, NodeId(0), message);
-        group.shards[1].poll_ready(group.now, true, &mut group.limits[1], &mut output);
+        group.shards[1].poll_ready(group.now, true, &mut group.flows[1], &mut output);
         assert_eq!(output.unreadable, Some(expected));
         group.set(0, b"k", b"v").unwrap();
         group.wait();

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use ed_raft::NodeId;
-use edkv_core::flow::Limits;
+use edkv_core::flow::Flow;
 use edkv_core::replica::{DurabilityQuery, LeaseKeeper, Now, Output, PeerMessage, Wait};
 use edkv_log::Batch;
 
@@ -26,7 +26,7 @@ impl Group {
     /// The messages that the worker of `node` would send with the clock reading `now`.
     fn collect(&mut self, node: u32, now: Now) -> Vec<(NodeId, PeerMessage)> {
         let (mut output, mut peer_messages) = (Output::default(), Vec::new());
-        self.shards[node as usize].poll_ready(now, true, &mut Limits::default(), &mut output);
+        self.shards[node as usize].poll_ready(now, true, &mut Flow::default(), &mut output);
         output.deliver(0, &mut Batch::new(), |to, peer_message| peer_messages.push((to, peer_message)));
         peer_messages
     }

@@ -122,7 +122,7 @@ fn a_replica_is_kept_until_the_leader_too_has_flushed_its_removal() {
         group.tick();
     }
     let leader = group.shards[0].replica();
-    assert_eq!((leader.leading().is_some(), leader.unflushed_bytes()), (true, 0));
+    assert_eq!((leader.leading().is_some(), leader.log().unflushed_bytes()), (true, 0));
 }
 
 #[test]

@@ -197,7 +197,7 @@ fn a_removed_member_that_a_shard_is_moving_back_to_elects_nobody_when_most_prese
     group.set_target(&[0, 3, 2], &[]);
     group.set(0, b"trip", b"paid").unwrap();
     group.wait();
-    assert!(group.voters() == [0, 2, 3] && group.shards[0].replica().is_all_committed());
+    assert!(group.voters() == [0, 2, 3] && group.shards[0].replica().log().is_all_committed());
     group.lose_disks_under(moving(&[0, 1, 2], &[3]), &[1], &[0, 3]);
     assert!(group.serving().is_empty(), "a removed member serves an old state");
 }
@@ -237,7 +237,7 @@ fn removed_members_elect_nobody_when_their_moves_are_reversed_late_and_all_the_p
     group.wait();
     group.set(0, b"trip", b"paid").unwrap();
     group.wait();
-    assert!(group.voters() == [0, 3, 4] && group.shards[0].replica().is_all_committed());
+    assert!(group.voters() == [0, 3, 4] && group.shards[0].replica().log().is_all_committed());
     group.lose_disks_under(moving(&[0, 1, 2], &[3, 4]), &[1, 2], &[0, 3, 4]);
     assert!(group.serving().is_empty(), "removed members serve an old state");
 }
@@ -251,7 +251,7 @@ fn a_removed_member_elects_nobody_when_its_move_is_made_but_not_ended_and_two_di
     group.wait();
     group.set(0, b"trip", b"paid").unwrap();
     group.wait();
-    assert!(group.voters() == [0, 2, 3] && group.shards[0].replica().is_all_committed());
+    assert!(group.voters() == [0, 2, 3] && group.shards[0].replica().log().is_all_committed());
     group.lose_disks_under(group.target.clone(), &[1, 2], &[0, 3]);
     assert!(group.serving().is_empty(), "a removed member serves an old state");
 }
@@ -282,7 +282,7 @@ fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit
     (0..2).for_each(|_| group.wait());
     swap(&mut group, 2);
     group.start(2, None);
-    while group.shards[0].replica().is_all_committed() {
+    while group.shards[0].replica().log().is_all_committed() {
         group.tick();
     }
     (0..2).for_each(|_| group.turn(0));
@@ -290,7 +290,7 @@ fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit
     group.wait();
     group.set(1, b"trip", b"paid").unwrap();
     group.wait();
-    assert!(group.shards[1].replica().is_all_committed());
+    assert!(group.shards[1].replica().log().is_all_committed());
 
     (1..3).for_each(|node| swap(&mut group, node));
     group.cut_off.clear();

@@ -8,6 +8,7 @@ use edkv_core::recovery::{QuorumStatus, Seed, SeedReader, SeedWriter};
 use edkv_core::replica::{DurabilityQuery, Life, Mandate, Seedling, Shard, Wait};
 use edkv_log::{Batch, FreshnessMarker, Log, MemDisk, Options, Owner, Recovered};
 use edkv_wire::resp::Writer;
+use edkv_wire::standby::{Role, RoleId, RoleOrder};
 
 use crate::group::{Group, log_with};
 
@@ -73,7 +74,7 @@ impl Group {
         let voters = self.target.members.iter().map(|&it| (it, nodes.contains(&it.0).then_some(1))).collect();
         let (seed, mut chunk) = (Seed { history: ClusterId(id), term: Term(id), voters }, Vec::new());
         let mut writer = SeedWriter::create(&directory.0, 0, &seed, None).unwrap();
-        let mut keys = self.shards[nodes[0] as usize].salvage().unwrap().keys;
+        let mut keys = self.shards[nodes[0] as usize].salvage_for_seed().unwrap().keys;
         while keys.next_chunk(&mut chunk) {
             writer.write(chunk.clone()).unwrap();
         }
@@ -182,7 +183,7 @@ fn a_seeded_majority_serves_alone_and_fills_the_replica_that_returns() {
     assert_eq!(group.served_history(), Some(100));
     group.sync_a_put();
     assert_eq!(group.rejoin(&[2], 100), [2]);
-    assert!(group.shards[2].store().len() == 2 && group.shards[2].replica().is_verified());
+    assert!(group.shards[2].store().len() == 2 && group.shards[2].replica().status().is_verified());
 }
 
 /// Node 3 is new, and the old leader on node 0 is all that it hears.
@@ -362,4 +363,24 @@ fn a_replica_is_no_quorum_just_because_the_placement_has_forgotten_its_peers() {
     let group = Group::leaderless(&[0, 1, 2], &[]);
     let status = group.shards[2].status(group.now, |id| (id.0 == 2).then(|| "c0".to_owned()));
     assert_eq!(QuorumStatus::of(&[("c0", &status)]), QuorumStatus::Waiting(vec!["#0".into(), "#1".into()]));
+}
+
+#[test]
+fn a_standbys_shard_that_is_recovered_under_a_placement_without_roles_is_stopped() {
+    let (mut group, client) = (Group::new(), edkv_core::standby::Writer::CLIENT);
+    let [id, first_history] = [5, 1].map(RoleId::from_entropy);
+    let order = |version, role| Some(RoleOrder { version, role, id, first_history });
+    group.shards.iter_mut().for_each(|shard| shard.set_role(order(1, Role::COPYING)));
+    group.wait();
+    group.cut_off.extend(0..4);
+    group.set_target(&[0, 1, 2], &[]);
+    group.wait();
+    // The replicas that start anew are given no order, as by a placement from before the first `edkv follow`.
+    group.recover(&[0, 1], 0, 100, &Directory::new());
+    group.reconnect(&[0, 1]);
+    let leader = group.serving()[0] as usize;
+    assert!(group.shards[leader].check_writer(client).is_err_and(|why| why.to_string().contains("is stopped")));
+    group.shards[leader].set_role(order(1, Role::Primary));
+    group.wait();
+    assert_eq!(group.shards[leader].check_writer(client), Ok(()));
 }

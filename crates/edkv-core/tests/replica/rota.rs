@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edkv_core::flow::Limits;
+use edkv_core::flow::Flow;
 use edkv_core::replica::{DurabilityQuery, Wait};
 use edkv_wire::EventClasses;
 
@@ -15,10 +15,10 @@ impl Group {
     /// A leader that has just had a turn, and must wait for over two heartbeats until its next.
     fn after_a_turn() -> Self {
         let mut group = Self::asleep();
-        group.limits[0] = Limits::as_with_many_leaders();
+        group.flows[0] = Flow::as_with_many_leaders();
         group.call(0, "SET key 0");
         group.pass(3 * MS);
-        assert!(group.shards[0].replica().next_turn() > Some(group.now.time + 60 * MS));
+        assert!(group.shards[0].replica().status().next_turn() > Some(group.now.time + 60 * MS));
         group
     }
 
@@ -46,14 +46,14 @@ fn a_sync_and_a_large_batch_wait_for_no_turn() {
     let (mut group, mut wait) = (Group::after_a_turn(), Wait::new(DurabilityQuery::Sync(None)));
     group.call(0, "SET key 1");
     group.pass(30 * MS);
-    assert!(!group.shards[0].replica().is_all_committed());
+    assert!(!group.shards[0].replica().log().is_all_committed());
     assert_eq!(group.shards[0].ask(group.now, &mut wait), Ok(None));
     group.pass(2 * MS);
     assert!(matches!(group.shards[0].ask(group.now, &mut wait), Ok(Some(_))));
 
     (0..40).for_each(|_| group.set(0, b"key", &[0; 1000]).unwrap());
     group.pass(2 * MS);
-    assert!(group.shards[0].replica().is_all_committed());
+    assert!(group.shards[0].replica().log().is_all_committed());
 }
 
 #[test]

@@ -26,7 +26,7 @@ impl Group {
         self.pass(LEASE / 8);
         self.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
         self.pass(LEASE / 4);
-        assert!(self.shards[0].replica().is_asleep());
+        assert!(self.shards[0].replica().status().is_asleep());
     }
 }
 
@@ -38,7 +38,7 @@ fn an_idle_shard_is_never_polled_and_serves_a_read_and_a_put_at_once() {
     group.assert_sleeps_for(LEASE * 10);
     assert_eq!(group.call(0, "SET key 1"), "OK");
     group.pass(LEASE / 2);
-    assert!(group.shards[..3].iter().all(|it| it.store().len() == 1 && it.replica().log_bytes() == 0));
+    assert!(group.shards[..3].iter().all(|it| it.store().len() == 1 && it.replica().log().log_bytes() == 0));
     group.assert_sleeps_for(LEASE * 10);
 }
 
@@ -63,6 +63,24 @@ fn a_sync_on_a_sleeping_shard_needs_the_followers_own_responses() {
     group.cut_off.clear();
     group.pass(LEASE / 4);
     assert!(matches!(group.shards[0].ask(group.now, &mut wait), Ok(Some(_))));
+}
+
+#[test]
+fn a_sleeping_shard_gets_ready_for_a_reboot_of_its_leader_or_of_a_follower() {
+    for node in [0, 1] {
+        let mut group = Group::asleep();
+        group.shards.iter_mut().for_each(|shard| shard.set_cluster_version(edkv_wire::Version::FOURTH));
+        group.cut_off.insert(2);
+        group.pass(LEASE * 20);
+        assert!(group.shards[0].replica().status().is_asleep());
+        let is_ready = (0..6).any(|_| {
+            group.pass(LEASE / 2);
+            group.shards[node].catch_up();
+            group.shards[node].prepare_reboot(group.now)
+        });
+        let absent = group.shards[node].replica().membership().member(NodeId(2)).unwrap();
+        assert_eq!((is_ready, absent.standing), (true, Standing::WrittenOff), "node {node}");
+    }
 }
 
 #[test]
@@ -164,7 +182,7 @@ fn a_follower_that_attaches_again_by_a_lease_probe_is_not_left_unready() {
     group.start(4, None);
     let mut leader = group.shards.swap_remove(0);
     (group.cut_off, group.undelivered) = ([1].into(), Some(Vec::new()));
-    while group.shards[1].replica().leader().is_some() {
+    while group.shards[1].replica().role() != ed_raft::RoleName::PreCandidate {
         group.tick();
     }
     group.cut_off.clear();
@@ -182,5 +200,5 @@ fn a_follower_that_attaches_again_by_a_lease_probe_is_not_left_unready() {
     group.pass(LEASE / 2);
     group.shards[0] = leader;
     group.wait();
-    assert!(group.shards[1].is_ready(group.now) && group.shards[0].replica().is_asleep());
+    assert!(group.shards[1].is_ready(group.now) && group.shards[0].replica().status().is_asleep());
 }

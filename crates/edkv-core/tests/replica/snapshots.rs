@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edkv_core::flow::Limits;
+use edkv_core::flow::Flow;
 use edkv_core::flow::tuning::MAX_TRANSFERS;
 
 use crate::group::Group;
@@ -16,11 +16,11 @@ impl Group {
         self.slow_disks.insert(node, flush);
     }
 
-    /// Like [`Self::wait`], with a leader whose thread has these `limits`.
-    fn wait_within(&mut self, limits: &mut Limits) {
-        std::mem::swap(&mut self.limits[0], limits);
+    /// Like [`Self::wait`], with a leader whose thread has these `flow`.
+    pub(crate) fn wait_within(&mut self, flow: &mut Flow) {
+        std::mem::swap(&mut self.flows[0], flow);
         self.wait();
-        std::mem::swap(&mut self.limits[0], limits);
+        std::mem::swap(&mut self.flows[0], flow);
     }
 }
 
@@ -38,11 +38,11 @@ fn a_voter_does_not_wait_for_a_move_that_is_held_to_a_rate() {
 
 #[test]
 fn a_hung_peer_takes_only_its_own_permits_of_a_thread() {
-    let mut limits = Limits::default();
+    let mut flow = Flow::default();
     let mut behind = |node, flush| {
         let mut group = Group::new();
         group.leave_behind(node, flush);
-        group.wait_within(&mut limits);
+        group.wait_within(&mut flow);
         group
     };
     let hung: Vec<Group> = (0..=MAX_TRANSFERS).map(|_| behind(2, Duration::from_secs(3600))).collect();

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{HistoryId, NodeId};
+use ed_raft::{Boot, HistoryId, NodeId};
 use edkv_cluster::Placement;
 use edkv_core::backup::has_placed_slots;
 use edkv_core::bootstrap::{Watchwords, load_hint, load_hint_despite_bad_sector, open_migrated, save_hint};
 use edkv_core::flow::Load;
-use edkv_core::replica::{FirstReplica, Kinship, Order, create_replicas};
+use edkv_core::replica::{FirstReplica, Kinship, Order, Shard, Start, create_replicas};
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
-use edkv_wire::{META_GROUP, SLOTS, Split};
+use edkv_wire::{META_GROUP, SLOTS, Split, Version, Versions};
 
 use crate::group::Group;
 
@@ -48,6 +48,21 @@ impl Group {
         let split = Split { parent: 0, child: 1, first: 0, at: SLOTS / 2, last: SLOTS - 1, order: 1, epoch, index };
         shard.learn_split(self.now, Some(HistoryId(0)), split)
     }
+}
+
+/// A replica starts at the newest version, and a child starts with its parent's configuration.
+#[test]
+fn a_shard_that_is_born_while_an_upgrade_is_finalized_has_short_releases() {
+    let mut group = Group::new();
+    group.shards[0].set_cluster_version(Version::THIRD);
+    let (config, boot) =
+        (group.shards[0].replica().config().clone(), Boot { disk_incarnation: 1, loss: None, seed: 0 });
+    assert!(!config.has_short_releases);
+
+    let start = Start { shard: 1, node: NodeId(0), config, boot, hash_seed: None };
+    let mut child = Shard::recover(start, None, || group.now).unwrap();
+    child.set_cluster_version(Versions::of_build().newest);
+    assert!(child.replica().config().has_short_releases);
 }
 
 #[test]

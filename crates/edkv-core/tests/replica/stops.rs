@@ -37,23 +37,40 @@ fn stops_with_a_release(group: &mut Group) -> bool {
     }
     assert_eq!(group.shards[0].stop_status().unconfirmed, 0);
     let replica = group.shards[0].replica();
-    (replica.last(), replica.release()) == (last, Some(Release(last)))
+    (replica.last(), replica.status().release()) == (last, Some(Release(last)))
 }
 
 #[test]
 fn a_leader_that_cannot_settle_releases_its_term_before_it_stops() {
     let mut group = with_a_leader_that_cannot_settle();
-    assert!(group.shards[0].replica().has_only_settled());
+    assert!(
+        group.shards[0].replica().log().has_nothing_to_save() && !group.shards[0].replica().log().is_all_committed()
+    );
     assert!(stops_with_a_release(&mut group));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the term has no release")]
 fn a_leader_that_has_failed_to_settle_twice_releases_its_term_before_it_stops() {
     let mut group = with_a_leader_that_cannot_settle();
     group.cut_off.insert(2);
     tick_until_leading_is(&mut group, false);
     group.cut_off.remove(&2);
     tick_until_leading_is(&mut group, true);
-    assert!(stops_with_a_release(&mut group), "known issue: the term has no release");
+    assert!(stops_with_a_release(&mut group), "the term has no release");
+}
+
+#[test]
+fn a_leader_that_gives_up_on_its_tail_releases_its_term_and_begins_no_other() {
+    let mut group = Group::new();
+    group.largest_entries.insert(0, 1 << 10);
+    group.cut_off.insert(2);
+    group.set(0, b"trip", &[0; 2 << 10]).unwrap();
+    let last = group.shards[0].replica().last();
+    group.shards[0].retire();
+    (0..100).for_each(|_| group.tick());
+    assert_eq!(group.shards[0].replica().leading(), Some(last.term));
+    group.shards[0].give_up(group.now);
+    (0..2000).for_each(|_| group.tick());
+    let replica = group.shards[0].replica();
+    assert_eq!((replica.term(), replica.status().release()), (last.term, Some(Release(last))));
 }

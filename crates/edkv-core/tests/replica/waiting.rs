@@ -5,14 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Wake;
 
 use ed_raft::{Boot, Config, NodeId, Time};
-use edkv_core::flow::Limits;
+use edkv_core::flow::Flow;
 use edkv_core::replica::{Awaited, DurabilityQuery, Now, Output, Shard, Start, Urgency, Wait};
 use edkv_log::Batch;
+use edkv_store::DurableRule;
+use edkv_wire::standby::{Role, RoleId, RoleOrder};
 
 use crate::group::Group;
 
 #[derive(Default)]
-struct Alarm(AtomicBool);
+pub(crate) struct Alarm(pub(crate) AtomicBool);
 
 impl Wake for Alarm {
     fn wake(self: Arc<Self>) {
@@ -28,7 +30,7 @@ fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
     let mut shard = Shard::recover(start, Some(&crate::group::first_log(ed_raft::HistoryId(1), &[0])), || now).unwrap();
     let collect = |shard: &mut Shard, now| {
         let mut output = Output::default();
-        shard.poll_ready(now, false, &mut Limits::default(), &mut output);
+        shard.poll_ready(now, false, &mut Flow::default(), &mut output);
         output.deliver(0, &mut Batch::new(), |_, _| {})
     };
 
@@ -39,11 +41,16 @@ fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
     assert!(shard.replica().leading().is_some());
     shard.close();
 
-    let refusal = shard.ask(now, &mut Wait::new(DurabilityQuery::Sync(None))).unwrap_err();
-    let alarm = Arc::new(Alarm::default());
-    shard.wake_for(0, Awaited::EndOf(refusal), Time::NEVER, alarm.clone().into());
-    collect(&mut shard, now);
-    assert!(!alarm.0.load(Relaxed), "it was woken, only to be refused again");
+    let is_woken = |shard: &mut Shard| {
+        let refusal = shard.ask(now, &mut Wait::new(DurabilityQuery::Sync(None))).unwrap_err();
+        let alarm = Arc::new(Alarm::default());
+        shard.wake_for(0, Awaited::EndOf(refusal), Time::NEVER, alarm.clone().into());
+        collect(shard, now);
+        alarm.0.load(Relaxed)
+    };
+    // The leader has shown nothing, so it ends its term. That is news once.
+    assert!(is_woken(&mut shard) && shard.replica().leading().is_none());
+    assert!(!is_woken(&mut shard), "it was woken, only to be refused again");
 }
 
 #[test]
@@ -85,4 +92,34 @@ fn a_write_that_changes_nothing_waits_for_the_window_if_it_could_be_lost() {
     assert_eq!([call(&mut group, b"get", b"trip"), call(&mut group, b"del", b"other")], [Ok(()); 2]);
     group.wait();
     assert_eq!(call(&mut group, b"del", b"trip"), Ok(()));
+}
+
+/// Whether a write that waits for a silent standby is confirmed, once one placement has ended `remote` and ordered `role`.
+fn is_confirmed_without_the_standby(role: Option<Role>) -> bool {
+    let mut group = Group::new();
+    let rule = |version, is_remote| DurableRule { version, is_remote, ..Default::default() };
+    for shard in &mut group.shards {
+        shard.set_cluster_version(edkv_wire::Version::FOURTH);
+        shard.set_durable_rule(rule(1, true));
+    }
+    group.call(0, "SET fare due");
+    let mut wait = Wait::new(DurabilityQuery::Durable(group.shards[0].mark(group.now).unwrap()));
+    group.wait();
+    assert_eq!(group.shards[0].ask(group.now, &mut wait), Ok(None));
+
+    let [id, first_history] = [5, 1].map(RoleId::from_entropy);
+    for shard in &mut group.shards {
+        shard.set_durable_rule(rule(2, false));
+        shard.set_role(role.map(|role| RoleOrder { version: 2, role, id, first_history }));
+    }
+    let at_once = group.shards[0].ask(group.now, &mut wait);
+    group.wait();
+    assert!(!group.shards[0].is_remote());
+    [at_once, group.shards[0].ask(group.now, &mut wait)].iter().any(|it| matches!(it, Ok(Some(_))))
+}
+
+#[test]
+fn an_old_primary_confirms_nothing_that_it_is_about_to_discard() {
+    assert!(is_confirmed_without_the_standby(None));
+    assert!(!is_confirmed_without_the_standby(Some(Role::COPYING)));
 }

@@ -4,12 +4,14 @@
 //! [`Disk::sync`]. Until then, a power loss may keep any part of the changes, in whole
 //! [sectors](Disk::sector_bytes).
 
+#[cfg(feature = "test-hooks")]
 mod memory;
 mod real;
 
 use std::any::Any;
 use std::io;
 
+#[cfg(feature = "test-hooks")]
 pub use memory::MemDisk;
 pub use real::RealDisk;
 pub(crate) use real::open_in_memory;

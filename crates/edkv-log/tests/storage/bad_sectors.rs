@@ -6,6 +6,7 @@ use proptest::sample::Index;
 use crate::fixture::{Fixture, Step, replay, script};
 
 proptest! {
+    #![proptest_config(edkv_seeds::properties!())]
     #[test]
     fn a_directory_with_a_bad_sector_opens_whole_or_with_a_known_loss(
         script in script(120),

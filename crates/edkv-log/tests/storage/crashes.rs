@@ -51,6 +51,7 @@ fn assert_recovers(fixture: &mut Fixture, has_marker: bool) {
 }
 
 proptest! {
+    #![proptest_config(edkv_seeds::properties!())]
     #[test]
     fn a_crash_at_any_step_and_another_during_recovery_lose_nothing(
         script in script(70),

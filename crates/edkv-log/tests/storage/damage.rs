@@ -75,7 +75,7 @@ fn inflict(fixture: Fixture, damage: &[Damage]) -> Fixture {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(2000))]
+    #![proptest_config(edkv_seeds::properties!(2000))]
 
     #[test]
     fn each_group_keeps_a_state_that_it_once_had_and_any_loss_is_reported(
@@ -103,6 +103,7 @@ proptest! {
 }
 
 proptest! {
+    #![proptest_config(edkv_seeds::properties!())]
     #[test]
     fn a_crash_at_any_step_of_a_repair_changes_nothing(script in script(100), damage in Damage::some(), seed: u64) {
         for power_cut in [None, Some(seed)] {
@@ -194,7 +195,7 @@ fn without_a_marker_one_bad_flush_at_the_end_is_a_torn_tail_and_two_are_damage()
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(1000))]
+    #![proptest_config(edkv_seeds::properties!(1000))]
 
     /// One of the sectors that the last flush has changed gets a flipped bit, noise, some zeros, or its neighbour's bytes.
     #[test]

@@ -1,13 +1,13 @@
 //! A stand-in for a node: drives a log on a simulated disk, and tracks what the log should hold.
 //!
 //! A group's state is a list of items. A record adds one item, and a checkpoint has one chunk for each item, so a
-//! replay must give the same list whichever checkpoints took effect.
+//! replay must give the same list whichever checkpoints took effect. An increment has the items that its base lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use edkv_log::{
-    Batch, Chunks, FreshnessMarker, Group, Log, MemDisk, Options, Owner, Preload, Preloaded, Recovered, Result,
+    Base, Batch, Chunks, FreshnessMarker, Group, Log, MemDisk, Options, Owner, Preload, Preloaded, Recovered, Result,
     open_with,
 };
 use proptest::prelude::*;
@@ -60,6 +60,8 @@ impl Loader {
 pub(crate) enum Step {
     Record(Group, usize),
     Begin(Group),
+    /// Begins an increment of the base that the log has, which may have been replaced by the time that it finishes.
+    BeginIncrement(Group),
     /// Finishes one of the checkpoints under way, not always the oldest.
     Finish(usize),
     Forget(Group),
@@ -73,13 +75,21 @@ pub(crate) fn script(max_steps: usize) -> impl Strategy<Value = Vec<Step>> {
     let step = prop_oneof![
         12 => (group(), 0..120usize).prop_map(|(group, size)| Step::Record(group, size)),
         4 => group().prop_map(Step::Begin),
-        4 => (0..3usize).prop_map(Step::Finish),
+        3 => group().prop_map(Step::BeginIncrement),
+        7 => (0..3usize).prop_map(Step::Finish),
         1 => group().prop_map(Step::Forget),
         10 => Just(Step::Flush),
         6 => Just(Step::Maintenance),
         1 => Just(Step::Restart),
     ];
     prop::collection::vec(step, 1..max_steps)
+}
+
+struct Begun {
+    group: Group,
+    id: u64,
+    base: Option<Base>,
+    items: Vec<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -96,7 +106,11 @@ pub(crate) struct Fixture {
     /// Every item that each group has had. A group starts a new list each time that it is forgotten.
     lives: Vec<(Group, Vec<Vec<u8>>)>,
     batch: Batch,
-    under_way: Vec<(Group, u64, Vec<Vec<u8>>)>,
+    under_way: Vec<Begun>,
+    /// The group, id and number of items of each base that has been finished since the last flush.
+    finished_bases: Vec<(Group, u64, usize)>,
+    /// How many items each base has.
+    base_lens: HashMap<(Group, Base), usize>,
     /// Reset to zero at each start, as on a real node.
     last_id: u64,
     pub(crate) last_entropy: u64,
@@ -136,6 +150,7 @@ impl Fixture {
         self.written = self.flushed.clone();
         self.batch.clear();
         self.under_way.clear();
+        self.finished_bases.clear();
         self.last_id = 0;
     }
 
@@ -171,17 +186,15 @@ impl Fixture {
     pub(crate) fn step(&mut self, step: Step) -> Result<()> {
         match step {
             Step::Record(group, size) => self.record(group, size),
-            Step::Begin(group) => {
-                self.last_id += 1;
-                self.batch.begin_checkpoint(group, self.last_id);
-                self.under_way.push((group, self.last_id, self.written.get(&group).cloned().unwrap_or_default()));
+            Step::Begin(group) => self.begin(group, None),
+            Step::BeginIncrement(group) => {
+                let base = self.log().base(group).filter(|&base| self.base_lens.contains_key(&(group, base)));
+                self.begin(group, base);
             }
             Step::Finish(_) if self.under_way.is_empty() => {}
             Step::Finish(which) => {
-                let (group, id, items) = self.under_way.remove(which % self.under_way.len());
-                let mut writer = self.log().checkpoints().create(group, id)?;
-                items.iter().try_for_each(|item| writer.write(item))?;
-                self.batch.finish_checkpoint(group, id, writer.finish()?);
+                let begun = self.under_way.remove(which % self.under_way.len());
+                self.finish(begun)?;
             }
             Step::Forget(group) => {
                 self.batch.forget(group);
@@ -191,6 +204,7 @@ impl Fixture {
                 let batch = std::mem::take(&mut self.batch);
                 self.log().write([&batch])?;
                 self.flushed = self.written.clone();
+                self.note_bases();
             }
             Step::Maintenance => self.log().maintenance().map_or(Ok(()), |maintenance| maintenance.run())?,
             Step::Restart => {
@@ -202,6 +216,38 @@ impl Fixture {
             }
         }
         Ok(())
+    }
+
+    fn begin(&mut self, group: Group, base: Option<Base>) {
+        self.last_id += 1;
+        self.batch.begin_checkpoint(group, self.last_id);
+        let items = self.written.get(&group).into_iter().flatten();
+        let items = items.skip(base.map_or(0, |base| self.base_lens[&(group, base)])).cloned().collect();
+        self.under_way.push(Begun { group, id: self.last_id, base, items });
+    }
+
+    fn finish(&mut self, Begun { group, id, base, items }: Begun) -> Result<()> {
+        let files = self.log().checkpoints();
+        let mut writer =
+            base.map_or_else(|| files.create(group, id), |base| files.create_increment(group, id, base))?;
+        items.iter().try_for_each(|item| writer.write(item))?;
+        match (base, writer.finish()?) {
+            (Some(base), size) => self.batch.finish_increment(group, id, size, base),
+            (None, size) => {
+                self.batch.finish_checkpoint(group, id, size);
+                self.finished_bases.push((group, id, items.len()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Learns the sizes of the bases that a flush has put in force.
+    fn note_bases(&mut self) {
+        for (group, id, len) in std::mem::take(&mut self.finished_bases) {
+            if let Some(base) = self.log().base(group).filter(|base| base.id() == id) {
+                self.base_lens.entry((group, base)).or_insert(len);
+            }
+        }
     }
 
     fn record(&mut self, group: Group, size: usize) {

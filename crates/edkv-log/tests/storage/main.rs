@@ -4,6 +4,7 @@ mod bad_sectors;
 mod crashes;
 mod damage;
 mod fixture;
+mod increments;
 mod marker;
 mod member_file;
 mod real_files;

@@ -336,6 +336,7 @@ fn a_blank_disk_is_no_known_loss_wherever_its_first_start_crashes() {
 }
 
 proptest! {
+    #![proptest_config(edkv_seeds::properties!())]
     /// Two copies of a directory went different ways, and the files of one are copied over the other's.
     #[test]
     fn records_of_two_histories_are_never_spliced(scripts in [script(30), script(80), script(80)]) {

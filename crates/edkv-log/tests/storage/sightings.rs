@@ -137,6 +137,7 @@ fn a_run_that_the_owner_file_has_forgotten_accuses_nobody_but_a_lost_run_still_d
 }
 
 proptest! {
+    #![proptest_config(edkv_seeds::properties!())]
     #[test]
     fn no_crash_or_power_cut_makes_any_sighting_accuse(
         runs in prop::collection::vec((script(40), 0..60u64, any::<Option<u64>>(), any::<bool>()), 1..6),

@@ -421,3 +421,12 @@ fn a_checkpoint_that_finds_no_room_leaves_nothing_and_is_asked_for_again() {
     host.review(true);
     assert_eq!(host.space.checkpoints_due, [0]);
 }
+
+#[test]
+fn a_start_that_deletes_a_leftover_file_and_then_meets_a_quota_uses_the_reserve() {
+    let mut fixture = Fixture::after(&[Step::Record(0, 40), Step::Flush]);
+    fixture.disk.put_file("reserve", vec![0; 10_000]);
+    fixture.disk.set_quota(fixture.disk.used());
+    fixture.disk.put_file("incomplete-segment-0000000099", vec![0; 5000]);
+    fixture.steps(&[Step::Restart]);
+}

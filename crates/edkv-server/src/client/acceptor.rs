@@ -1,6 +1,6 @@
 //! Accepts connections on the client port and the replica port.
 //!
-//! The TLS handshake and the password check run on a thread of their own, within a limited [`Place`]. Only an
+//! The TLS handshake and the password check run on [threads of their own](super::handshakes), within a limited [`Place`]. Only an
 //! authenticated connection reaches an event loop, so unauthenticated callers never delay a put.
 
 use std::io;
@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::authenticate::{authenticate, greets_as_operator};
 use super::connection::{Connection, READ_BYTES};
+use super::handshakes::Handshakes;
 use super::pacing::Pacer;
 use super::pool::ClientPool;
 use crate::commands::Context;
@@ -92,16 +93,18 @@ pub(crate) struct Entrance {
     pool: &'static ClientPool,
     room: Room,
     pacer: Pacer,
+    handshakes: Handshakes,
 }
 
 impl Entrance {
     pub(crate) fn open(context: &'static Context, pool: &'static ClientPool) -> &'static Self {
-        Box::leak(Box::new(Self { context, pool, room: Room::default(), pacer: Pacer::new() }))
+        let handshakes = Handshakes::new(if context.security.client_tls.is_some() { pool.loop_count() } else { 1 });
+        Box::leak(Box::new(Self { context, pool, room: Room::default(), pacer: Pacer::new(), handshakes }))
     }
 
     /// Serves the commands that another node forwards for `user`. Otherwise closes `stream`, and that node redirects them.
     pub(crate) fn admit_forwarded(&'static self, stream: Stream, user: &str) {
-        let Self { context, pool, room, pacer } = self;
+        let Self { context, pool, room, pacer, .. } = self;
         let account = Account::open(&context.memory, matches!(stream, Stream::Tls(..)));
         if let Some(place) = room.clients.take(max_clients()).zip(account)
             && let Ok(mut connection) =
@@ -119,7 +122,7 @@ pub(crate) async fn accept_clients(
     clients: Arc<TcpListener>,
     readers: Option<Arc<TcpListener>>,
 ) {
-    let &Entrance { context, pool, ref room, ref pacer } = entrance;
+    let &Entrance { context, pool, ref room, ref pacer, ref handshakes } = entrance;
     let handle = |port: Port, tcp: TcpStream, place: Place| async move {
         let mut input = ReadBuffer::new(READ_BYTES);
         let admitted = async {
@@ -136,7 +139,8 @@ pub(crate) async fn accept_clients(
             Err(why) => tracing::debug!("refused a client: {why}"),
         }
     };
-    let accept = |port, listener| accept_each(port, listener, move |tcp, place| handle(port, tcp, place));
+    let accept =
+        |port, listener| accept_each(port, listener, move |tcp, place| handshakes.run(handle(port, tcp, place)));
     match readers {
         Some(readers) => _ = tokio::join!(accept(Port::Client, clients), accept(Port::Replica, readers)),
         None => accept(Port::Client, clients).await,

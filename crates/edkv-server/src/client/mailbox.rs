@@ -33,6 +33,11 @@ impl Mailbox {
         self.post(|mail| mail.arrived.push(connection));
     }
 
+    /// Makes the loop begin a pass, although nothing has come.
+    pub(super) fn nudge(&self) {
+        self.post(|_| ());
+    }
+
     pub(super) fn waker_for(&'static self, key: usize) -> Waker {
         Arc::new(KeyWaker(self, key)).into()
     }

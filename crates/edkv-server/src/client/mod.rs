@@ -4,9 +4,11 @@
 //! bytes between the socket and a [`Session`](crate::commands::Session), whose commands `runner` runs.
 
 mod acceptor;
+mod arrivals;
 mod authenticate;
 mod balancer;
 mod connection;
+mod handshakes;
 mod mailbox;
 mod meter;
 mod pacing;

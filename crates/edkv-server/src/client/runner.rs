@@ -85,7 +85,7 @@ impl Runner {
         self.session.begin_batch(is_within_request || self.has_backlog);
     }
 
-    /// Whether the next command has been held for so long that its client may have given it up.
+    /// Whether the next command has waited for so long, here or in the kernel, that its client may have given it up.
     pub(super) fn has_been_held(&self, now: Time) -> bool {
         self.session.unserved_since().is_some_and(|since| now - since >= BRIEF_HOLD)
     }
@@ -125,7 +125,7 @@ impl Runner {
         let took = if consumed > 0 { earlier + (ended - began) } else { Duration::ZERO };
         self.is_hungry = self.session.wants_input();
         self.has_backlog |= consumed > 0 && was_held && rustix::io::ioctl_fionread(socket)? > 0;
-        count_run(&mut self.session, &input[..consumed], took);
+        count_run(&mut self.session, &input[..consumed], took, ended);
         Ok(Ran { consumed, took, ended })
     }
 

@@ -80,7 +80,8 @@ fn split_user<'a>(directory: &Directory, name: &'a [u8]) -> (&'a [u8], Option<&'
 
 /// Whether a user may run one of the commands for which the command line needs the whole placement.
 pub(super) fn is_operator(rights: Rights, grant: &Grant) -> bool {
-    rights.admin && ["ed.backup", "ed.init", "ed.place", "ed.recover"].iter().any(|name| acl::may_run(grant, name))
+    rights.admin
+        && ["ed.backup", "ed.init", "ed.place", "ed.recover", "ed.tail"].iter().any(|name| acl::may_run(grant, name))
 }
 
 /// A client's identity and rights.
@@ -251,6 +252,7 @@ fn hello(call: &mut Call, args: Args) -> Result {
     }
     if let Some(name) = name {
         set_name(call.caller, name);
+        super::old_imports::bar_if_named(call, name);
     }
 
     let protocol = protocol.unwrap_or(call.out().protocol());

@@ -81,6 +81,12 @@ pub(super) fn may_run(grant: &Grant, name: &str) -> bool {
     Context::table().named(name.as_bytes()).is_some_and(|command| grant.check(command, &[name.as_bytes()]).is_ok())
 }
 
+/// Whether the caller's rules allow `ACL SETUSER`.
+pub(super) fn may_set_users(call: &Call) -> bool {
+    let (args, grant) = ([&b"acl"[..], b"setuser", b"any"], call.caller.client.permissions.grant());
+    Context::table().named(args[0]).is_some_and(|command| grant.check(command, &args).is_ok())
+}
+
 /// `ACL SETUSER name [rule ...]`
 fn set_user(call: &mut Call, args: Args) -> Result {
     let name = check_name(args[2]).map_err(|why| bad_input(why.0))?;

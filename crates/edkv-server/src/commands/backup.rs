@@ -78,6 +78,9 @@ impl ShardCopy {
     fn begin(&mut self, host: LocalHost, shard: &[u8], shards: Option<&[u8]>, out: &mut Writer) -> Result<String> {
         let shard = number(shard)?.try_into().map_err(|_| bad_input("there is no such shard"))?;
         let (placement, shards) = (host.cluster.placement(), shards.map(number).transpose()?);
+        if placement.settings.regions.is_copy() {
+            return Err(bad_input("a standby's shards are not of one moment; back up its source"));
+        }
         // Such a caller would label the file with a number of shards that may be from before the split.
         if shards.is_none() && placement.children_of(shard).next().is_some() {
             return Err(bad_input(format!("shard {shard} has been split; back up with the nodes' own build of edkv")));

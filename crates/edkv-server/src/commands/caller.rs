@@ -13,9 +13,9 @@ use edkv_store::Lookups;
 use edkv_wire::ErrorReply;
 
 use super::backup::Backup;
-use super::counting::Counting;
+use super::counting::{Counting, Logger};
 use super::tickets::KnownLeads;
-use super::{Context, Login, acl, client, slowlog};
+use super::{Context, Login, acl, client};
 use crate::clock;
 use crate::memory::Account;
 use crate::observe::audit::{self, Topic, Who};
@@ -24,7 +24,7 @@ use crate::observe::denials::{self, Denied};
 use crate::observe::monitors::Monitor;
 
 pub(crate) struct Caller {
-    context: &'static Context,
+    pub(super) context: &'static Context,
     account: Arc<Account>,
     pub(super) login: Login,
     /// The part that other connections can see.
@@ -42,6 +42,8 @@ pub(crate) struct Caller {
     pub(super) deadline: Option<Time>,
     /// What `ED.BACKUP` is reading.
     pub(super) backup: Option<Box<Backup>>,
+    /// Where the reply to the running `ED.TAIL` will be.
+    pub(super) tailed: Option<super::tail::Tailed>,
     /// The number of the first [survey](super::survey) that may answer the running request.
     pub(super) awaited_survey: u64,
     /// When the client last sent `CLUSTER NODES`.
@@ -67,6 +69,7 @@ impl Caller {
             known_leads: None,
             deadline: None,
             backup: None,
+            tailed: None,
             awaited_survey: 0,
             listed_at: None,
             monitor: None,
@@ -101,7 +104,7 @@ impl Caller {
 
     /// The heap memory that the caller holds.
     pub(crate) fn memory(&self) -> usize {
-        self.name.capacity() + self.known_leads.as_ref().map_or(0, KnownLeads::memory)
+        self.name.capacity() + self.known_leads.as_ref().map_or(0, KnownLeads::memory) + self.counting.withheld.memory()
     }
 
     /// Starts to fetch what the caller points to.
@@ -116,6 +119,12 @@ impl Caller {
     pub(crate) fn prefetch_further(&self) {
         self.client.permissions.prefetch();
         self.account.prefetch();
+    }
+
+    /// The next requests to run may have reached the socket as early as `time`.
+    #[inline]
+    pub(crate) fn note_arrival(&mut self, time: Time) {
+        self.counting.stopwatch.note_arrival(time);
     }
 
     /// Call before each [`Session::run`](super::Session::run).
@@ -154,14 +163,6 @@ impl Caller {
         let grant = self.client.permissions.grant();
         if grant.is_logged_in() { self.login.who.named(grant.name()) } else { self.login.who }
     }
-
-    /// `input` starts with a request that has been answered.
-    #[inline]
-    pub(super) fn log_if_slow(&self, input: &[u8], now: Now, took: Duration) {
-        if took >= self.context.metrics.slowlog.threshold() {
-            slowlog::add(&self.context.metrics.slowlog, &self.client, input, now, took);
-        }
-    }
 }
 
 impl edkv_session::Caller for Caller {
@@ -193,13 +194,12 @@ impl edkv_session::Caller for Caller {
         self.deadline.is_some_and(|deadline| clock::boot_time() >= deadline)
     }
 
-    #[inline]
-    fn announce_write(&self, name: &str) -> edkv_session::Result<bool> {
-        super::import::announce_write(&self.context.host.cluster.imported, &self.name, name)
-    }
-
     fn has_deadline(&self) -> bool {
         self.deadline.is_some()
+    }
+
+    fn is_peer(&self) -> bool {
+        self.client.shown.lock().is_forwarded
     }
 
     fn may_forward_until(&self, time: Time) -> bool {
@@ -217,10 +217,6 @@ impl edkv_session::Caller for Caller {
         self.client.labels.lock().library.is_empty() && self.listed_at > Some(time)
     }
 
-    fn reads_masters_when_refused(&self) -> bool {
-        self.client.labels.lock().library.starts_with("redis-py")
-    }
-
     fn free_bytes(&self) -> usize {
         self.account.free_bytes()
     }
@@ -234,6 +230,8 @@ impl edkv_session::Caller for Caller {
         match what {
             Audited::Forbidden => self
                 .note_denial(&Denial { command: name, reason: "command", object: name.replace(' ', "|") }, "toplevel"),
+            // A relay asks many times a second, and only its first request is described. A restore's keys are not.
+            Audited::Done if matches!(name, "ed.tail" | "ed.archive") && detail.is_empty() => {}
             Audited::Done => audit::record(Topic::Done(name), who, detail),
             // Log only the error's code, because its text may quote the request.
             Audited::Failed(error) => {
@@ -267,9 +265,8 @@ impl edkv_session::Caller for Caller {
 
     #[inline]
     fn end_attempt(&mut self, input: &[u8], offset: usize, now: Now, attempt: Attempt) {
-        if let Some(took) = self.counting.end_attempt(offset, now.time, attempt) {
-            self.log_if_slow(&input[offset..], now, took);
-        }
+        let log = Logger { slowlog: &self.context.metrics.slowlog, client: &self.client };
+        self.counting.end_attempt(log, (input, offset), now, attempt);
     }
 
     #[inline]
@@ -298,6 +295,10 @@ impl edkv_session::Caller for Caller {
         (labels.subscriptions, labels.is_tracking) = (subscriptions, is_tracking);
     }
 
+    fn count_call_without_slots(&self) {
+        self.context.metrics.calls_without_slots.inc();
+    }
+
     fn count_sync(&mut self, took: Duration) {
         self.context.metrics.syncs.observe(took);
     }
@@ -307,6 +308,8 @@ impl Drop for Caller {
     fn drop(&mut self) {
         self.context.metrics.clients.remove(&self.client);
         self.counting.set_blocked(false);
+        // A client that has given up has seen the worst latency of all.
+        self.counting.release(u64::MAX, clock::boot_time(), &self.context.metrics.slowlog);
         self.context.memory.discard(self.backup.take().into_iter().map(|backup| backup as _).collect());
     }
 }

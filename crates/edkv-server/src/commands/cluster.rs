@@ -3,7 +3,7 @@
 //! An edkv node leads some shards and follows others. Redis gives a node one role, and its libraries rely on that: they
 //! never send `SCAN` or `FLUSHALL` to a node that any reply has called a replica. So in every `CLUSTER` reply, a node
 //! that leads any shard is a *master*, and only a node that leads none is a replica.
-//! A node's `replica` address is listed as a node of its own, which is always a replica.
+//! A node's `replica` address is listed as a node of its own, which is always a replica, and may be one of several masters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -26,6 +26,8 @@ struct RedisShard<'p> {
     master: Endpoint<'p>,
     slots: Vec<RangeInclusive<u16>>,
     replicas: Vec<Endpoint<'p>>,
+    /// A `replica` address in each zone that `replicas` lacks. Each is among the `replicas` of another master.
+    shared_replicas: Vec<Endpoint<'p>>,
     /// The latest epoch of the master's shards. Like Redis's, it rises when a node takes slots over.
     epoch: u64,
 }
@@ -115,13 +117,19 @@ fn my_id(call: &mut Call, _: Args) -> Result {
 
 /// Puts every node in exactly one [`RedisShard`]. A node that leads nothing is listed as a replica of the master of
 /// the first shard that it follows. A `replica` address is listed beside its node.
-fn redis_shards(Survey { placement, sightings, me, .. }: &Survey) -> Vec<RedisShard<'_>> {
+fn redis_shards(survey @ Survey { placement, sightings, me, .. }: &Survey) -> Vec<RedisShard<'_>> {
     let list = masters::list(*me, sightings, placement);
     let mut redis_shards = BTreeMap::new();
     for &Listed { shard, ref slots, master } in &list {
         let empty = || {
             let replicas = Vec::from_iter(Endpoint::replica(master));
-            RedisShard { master: Endpoint::client(master), slots: Vec::new(), replicas, epoch: 0 }
+            RedisShard {
+                master: Endpoint::client(master),
+                slots: Vec::new(),
+                replicas,
+                shared_replicas: Vec::new(),
+                epoch: 0,
+            }
         };
         let redis_shard = redis_shards.entry(master.number).or_insert_with(empty);
         redis_shard.slots.push(slots.clone());
@@ -138,11 +146,35 @@ fn redis_shards(Survey { placement, sightings, me, .. }: &Survey) -> Vec<RedisSh
         let endpoints = [Endpoint::client(node)].into_iter().chain(Endpoint::replica(node));
         redis_shards.entry(master.number).and_modify(|it| it.replicas.extend(endpoints));
     }
+    share_replicas(survey, &list, &mut redis_shards);
     redis_shards.into_values().collect()
 }
 
+/// Gives each master a `replica` address in every zone: that of the live node which holds most of the master's shards. That node
+/// sends a read of any other shard on within its zone.
+fn share_replicas<'p>(survey: &'p Survey, list: &[Listed], redis_shards: &mut BTreeMap<u32, RedisShard<'p>>) {
+    let mut counts = BTreeMap::<_, BTreeMap<u32, usize>>::new();
+    for listed in list {
+        let holders = survey.placement.holders(listed.shard);
+        for node in holders.filter(|node| node.replica.is_some() && !survey.failed.contains(&node.number)) {
+            *counts.entry((listed.master.number, &node.zone)).or_default().entry(node.number).or_default() += 1;
+        }
+    }
+    for ((master, zone), counts) in counts {
+        let is_in_zone =
+            |it: &Endpoint| it.is_replica_address && it.node.zone == *zone && !survey.failed.contains(&it.node.number);
+        let Some(redis_shard) = redis_shards.get_mut(&master).filter(|it| !it.replicas.iter().any(is_in_zone)) else {
+            continue;
+        };
+        let best =
+            counts.into_iter().max_by_key(|&(_, count)| count).and_then(|(number, _)| survey.placement.node(number));
+        redis_shard.shared_replicas.extend(best.and_then(Endpoint::replica));
+    }
+}
+
 fn cluster_slots(call: &mut Call, _: Args) -> Result {
-    let has_masters_first = demotes_masters(&call.caller.client.labels.lock().library);
+    // Other libraries may refuse rows that overlap.
+    let has_masters_first = call.library().demotes_masters;
     survey::reply(call, Listing::Slots { has_masters_first }, |survey, out| write_slots(survey, has_masters_first, out))
 }
 
@@ -175,13 +207,6 @@ fn write_slots(Survey { placement, sightings, failed, me }: &Survey, has_masters
     }
 }
 
-/// Whether this library takes a `MOVED` to a slot's replica for the end of its master, and so leaves that node's other
-/// shards out of its scans. It takes a slot's replicas from the slot's first row, but learns of nodes from every row.
-/// Other libraries may refuse rows that overlap.
-fn demotes_masters(library: &str) -> bool {
-    library.starts_with("redis-py")
-}
-
 fn cluster_shards(call: &mut Call, _: Args) -> Result {
     let has_tls = call.node.security.client_tls.is_some();
     survey::reply(call, Listing::Shards, |survey, out| write_redis_shards(survey, has_tls, out))
@@ -193,7 +218,8 @@ fn write_redis_shards(survey: &Survey, has_tls: bool, out: &mut Writer) {
         endpoint.write_for_shards(role, failed.contains(&endpoint.node.number), has_tls, out)
     };
     out.array(redis_shards.len());
-    for RedisShard { master, slots, replicas, .. } in redis_shards {
+    for RedisShard { master, slots, mut replicas, shared_replicas, .. } in redis_shards {
+        replicas.extend(shared_replicas);
         out.map(3);
         out.bulk("slots");
         out.array(2 * slots.len());
@@ -222,13 +248,17 @@ fn write_nodes(survey @ Survey { failed, me, .. }: &Survey, is_on_replica: bool,
             format!("{} {address}@0 {myself}{role}{flag} {master} 0 0 {epoch} {link}", endpoint.id())
         };
     let mut text = String::new();
-    for RedisShard { master, slots, replicas, epoch } in redis_shards(survey) {
+    for RedisShard { master, slots, replicas, shared_replicas, epoch } in redis_shards(survey) {
         text += &describe(master, "master", "-", epoch);
         for range in slots {
             let _ = write!(text, " {}-{}", range.start(), range.end());
         }
         text.push('\n');
         text.extend(replicas.into_iter().map(|replica| describe(replica, "slave", &master.id(), epoch) + "\n"));
+        for replica in shared_replicas {
+            let (id, address) = (replica.alias_for(master), replica.address);
+            let _ = writeln!(text, "{id} {address}@0 slave {} 0 0 {epoch} connected", master.id());
+        }
     }
     out.verbatim(&text);
 }
@@ -243,7 +273,6 @@ fn cluster_info(call: &mut Call, _: Args) -> Result {
 }
 
 fn write_info(host: LocalHost, survey @ Survey { placement, .. }: &Survey, out: &mut Writer) {
-    let nodes = placement.nodes.len() + placement.nodes.iter().filter_map(Endpoint::replica).count();
     let served = host.cluster.served_shards();
     let [mut ok, mut pfail, mut fail] = [0; 3];
     for (shard, sighting) in (0..).zip(&survey.sightings) {
@@ -263,6 +292,7 @@ fn write_info(host: LocalHost, survey @ Survey { placement, .. }: &Survey, out: 
     let is_mine = |it: &&RedisShard| it.replicas.iter().chain([&it.master]).any(|it| it.node.number == me);
     let my_epoch = redis_shards.iter().find(is_mine).map_or(0, |it| it.epoch);
     let (masters, epoch) = (redis_shards.len(), redis_shards.iter().fold(0, |latest, it| it.epoch.max(latest)));
+    let nodes: usize = redis_shards.iter().map(|it| 1 + it.replicas.len() + it.shared_replicas.len()).sum();
     let failed = survey.failed.len();
     out.verbatim(&format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{ok}\r\n\

@@ -4,9 +4,10 @@
 //! the session counts in plain fields, and afterwards adds those to its thread's [`ThreadCounts`]. The run's time is
 //! divided evenly among the run's commands.
 //!
-//! The slow log uses the same timing. A run ends as soon as it has taken a few milliseconds, so a slow command is always
+//! The histograms and the slow log use [the same timing](super::timing). A run ends as soon as it has taken a few milliseconds, so a slow command is always
 //! the last of its run. Only a pause of the whole thread within a [lull](edkv_session::Lull) may be put down to a later
-//! command. A command is timed alone only if it was blocked, or if the threshold has been lowered.
+//! command. A command is timed alone only if it was blocked, if its reply is withheld, or if the threshold has been
+//! lowered.
 //!
 //! A few commands are [sampled](super::sampling), and so *observed*: timed alone, and reported by the session. A monitor or
 //! a lowered threshold has every command of a run observed.
@@ -14,17 +15,21 @@
 use std::time::Duration;
 
 use ed_raft::Time;
-use edkv_session::{Attempt, Observed};
+use edkv_core::replica::Now;
+use edkv_session::{Attempt, Flags, Node, Observed};
 use edkv_store::Lookups;
+use edkv_wire::slow::Parts;
 use smallvec::SmallVec;
 
 use super::sampling::{Countdown, period_for};
-use super::{Call, Caller, Context, Session, monitor};
+use super::timing::{Behind, Stopwatch, Withheld, micros};
+use super::{Call, Caller, Context, Session, monitor, slowlog};
 use crate::clock;
 use crate::observe::clients::{Activity, Client};
+use crate::observe::latency::Awaited;
 use crate::observe::metrics::Metrics;
 use crate::observe::samples::Sample;
-use crate::observe::slowlog::DEFAULT_THRESHOLD;
+use crate::observe::slowlog::{DEFAULT_THRESHOLD_MICROS, SlowLog};
 use crate::observe::traffic::ThreadCounts;
 
 /// The errors by which a command is turned away before it runs. Redis counts these as `rejected_calls`.
@@ -35,20 +40,27 @@ pub(super) struct Counting {
     /// The name of the running command, or else of the latest.
     command: &'static str,
     /// This run's latest calls in a row, all of `command`.
-    streak: u64,
+    streak: Calls,
     /// This run's earlier calls of each command. Bounded by the table of commands.
-    calls: SmallVec<[(&'static str, u64); 2]>,
+    calls: SmallVec<[(&'static str, Calls); 2]>,
     pub(super) lookups: Lookups,
-    /// When the next command to finish was first tried, if that command is timed alone.
-    started: Option<Time>,
+    pub(super) stopwatch: Stopwatch,
     /// The offset in the input of the run's last request, unless that request was timed alone.
     last_request: Option<usize>,
+    pub(super) withheld: Withheld,
     /// Whether `thread`, or an earlier one, counts this session as blocked.
     is_blocked: bool,
     countdown: Countdown,
     audience: Audience,
     /// The running command, if it is observed. Otherwise an earlier one.
     observation: Observation,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Calls {
+    all: u64,
+    /// Those that are [`Withheld`], and so have no latency yet.
+    withheld: u64,
 }
 
 /// Who wants to know of every command in this run.
@@ -71,16 +83,17 @@ struct Observation {
 
 impl Counting {
     pub(super) fn new(thread: &'static ThreadCounts) -> Self {
-        let (calls, lookups, started, last_request, is_blocked, audience, observation) = Default::default();
+        let (calls, lookups, stopwatch, last_request, is_blocked, audience, observation) = Default::default();
         let countdown = Countdown::new(1, fastrand::u64(..));
         Self {
             thread,
             command: "NULL",
-            streak: 0,
+            streak: Calls::default(),
             calls,
             lookups,
-            started,
+            stopwatch,
             last_request,
+            withheld: Withheld::default(),
             is_blocked,
             countdown,
             audience,
@@ -95,7 +108,7 @@ impl Counting {
 
     #[inline]
     pub(super) fn begin_run(&mut self, Metrics { slowlog, monitors, .. }: &Metrics) {
-        let (has_slowlog, has_monitors) = (slowlog.threshold() < DEFAULT_THRESHOLD, monitors.has_any());
+        let (has_slowlog, has_monitors) = (slowlog.threshold() < DEFAULT_THRESHOLD_MICROS, monitors.has_any());
         let is_unmonitored = has_monitors && !monitors.has_allowance();
         let audience = Audience { has_slowlog, has_monitors, is_unmonitored };
         if audience != self.audience {
@@ -119,7 +132,7 @@ impl Counting {
         let (weight, began) = (self.countdown.take_weight(), clock::boot_time());
         self.observation = Observation { began, weight, is_rejected: false };
         if self.audience.has_slowlog {
-            self.started.get_or_insert(began);
+            self.stopwatch.start(began);
         }
     }
 
@@ -128,7 +141,7 @@ impl Counting {
         if weight > 0 {
             let (at, &Observed { name: command, keys, request_bytes, reply_bytes, .. }) =
                 (clock::boot_time(), observed);
-            let (client, latency, running) = (client.id, at - self.started.unwrap_or(began), at - began);
+            let (client, latency, running) = (client.id, at - self.stopwatch.first_try().unwrap_or(began), at - began);
             let sample = Sample { at, weight, client, command, keys, latency, running, request_bytes, reply_bytes };
             metrics.samples.add(&sample);
             // Moving a lead would not move the reads from replicas.
@@ -156,8 +169,10 @@ impl Counting {
     fn end_streak(&mut self) {
         let (name, streak) = (self.command, std::mem::take(&mut self.streak));
         match self.calls.iter_mut().find(|(known, _)| std::ptr::eq(*known, name)) {
-            Some((_, calls)) => *calls += streak,
-            None if streak > 0 => self.calls.push((name, streak)),
+            Some((_, calls)) => {
+                *calls = Calls { all: calls.all + streak.all, withheld: calls.withheld + streak.withheld }
+            }
+            None if streak.all > 0 => self.calls.push((name, streak)),
             None => {}
         }
     }
@@ -165,7 +180,7 @@ impl Counting {
     /// Counts a call of the running command.
     #[inline]
     pub(super) fn count_call(&mut self) {
-        self.streak += 1;
+        self.streak.all += 1;
     }
 
     /// Counts a request that was answered at once with an error whose first word is `code`.
@@ -176,6 +191,8 @@ impl Counting {
         match command {
             Some(command) if REJECTIONS.contains(&code) => {
                 counts.command(command).rejected += 1;
+                let now = clock::boot_time();
+                counts.latencies(command, Awaited::Nothing).record(now.0 - self.stopwatch.arrival(now).0, 1);
                 self.observation.is_rejected = true;
             }
             Some(command) => {
@@ -193,19 +210,51 @@ impl Counting {
         counts.command(name).failed += 1;
     }
 
-    /// Call after each try of the request at `offset` of the input. Returns how long the request took, if it has finished
-    /// and was timed alone.
+    /// Call after each try of the request at `offset` of `input`.
     #[inline]
-    pub(super) fn end_attempt(&mut self, offset: usize, now: Time, attempt: Attempt) -> Option<Duration> {
-        self.last_request = None;
-        match (attempt, self.started.take()) {
-            (Attempt::Finished, None) => self.last_request = Some(offset),
-            (Attempt::Finished, Some(started)) => return Some(clock::now().time - started),
-            (Attempt::Suspended, started) => self.started = started.or(Some(now)),
-            // As in Redis, the time for which `XREAD` blocks does not make it slow.
-            (Attempt::AwaitsData, _) => {}
+    pub(super) fn end_attempt(&mut self, log: Logger, (input, offset): (&[u8], usize), now: Now, attempt: Attempt) {
+        self.last_request = Some(offset);
+        if attempt != Attempt::Finished || self.stopwatch.first_try().is_some() {
+            self.time_attempt(log, &input[offset..], now, attempt);
         }
-        None
+    }
+
+    /// Times the request at the start of `input` alone, if it needs that.
+    #[inline(never)]
+    fn time_attempt(&mut self, log: Logger, input: &[u8], now: Now, attempt: Attempt) {
+        let (offset, tried) = (self.last_request.take(), now.time.max(self.observation.began));
+        let kept_behind = match attempt {
+            Attempt::Suspended => return self.stopwatch.suspend(tried, false),
+            Attempt::AwaitsDurability => return self.stopwatch.suspend(tried, true),
+            Attempt::AwaitsData => return,
+            Attempt::Finished => None,
+            Attempt::Withheld { waits, is_forwarded } => {
+                let behind = Behind { waits, is_forwarded };
+                // A rejected request is no call, and its latency has been counted.
+                if self.streak.withheld < self.streak.all {
+                    self.streak.withheld += 1;
+                    self.withheld.add(self.command, self.stopwatch.arrival(tried), behind);
+                }
+                Some(behind).filter(|&behind| self.withheld.wants(behind))
+            }
+        };
+        if kept_behind.is_none() && self.stopwatch.first_try().is_none() {
+            return self.last_request = offset;
+        }
+        let ended = clock::boot_time();
+        let parts = self.stopwatch.stop(tried, ended);
+        match kept_behind.and_then(|behind| Some((behind, slowlog::entry(log.client, input, now, ended, parts)?))) {
+            Some((behind, entry)) => self.withheld.keep(behind, entry),
+            None => log.log_if_slow(input, now, ended, parts),
+        }
+    }
+
+    /// Ends the time of the requests whose replies were withheld until so many waits had `ended`.
+    #[inline]
+    pub(super) fn release(&mut self, ended: u64, now: Time, slowlog: &SlowLog) {
+        if !self.withheld.is_empty() {
+            self.withheld.release(ended, now, self.thread, slowlog);
+        }
     }
 
     #[inline]
@@ -216,43 +265,91 @@ impl Counting {
     }
 }
 
+/// Where one client's slow requests go.
+#[derive(Clone, Copy)]
+pub(super) struct Logger<'a> {
+    pub(super) slowlog: &'a SlowLog,
+    pub(super) client: &'a Client,
+}
+
+impl Logger<'_> {
+    /// `input` starts with a request that was answered at `ended`.
+    #[cold]
+    fn log_if_slow(self, input: &[u8], now: Now, ended: Time, parts: Parts) {
+        if self.slowlog.admits(&parts, false, ended)
+            && let Some(entry) = slowlog::entry(self.client, input, now, ended, parts)
+        {
+            self.slowlog.add(entry);
+        }
+    }
+}
+
+/// The label `kind` of a command's latency. Alerts on puts must leave out the writes that wait by design.
+pub(crate) fn kind_of(command: &str, awaited: Awaited) -> &'static str {
+    match awaited {
+        Awaited::Leader => "forwarded",
+        Awaited::Durability => "durable",
+        Awaited::Nothing if slowlog::is_sync(command) => "durable",
+        Awaited::Nothing if Context::table().named(command.as_bytes()).is_some_and(|it| it.has(Flags::WRITE)) => "put",
+        Awaited::Nothing => "other",
+    }
+}
+
 /// Call after each [`Session::run`], with the input that the run `consumed`, and before any reply is sent.
 #[inline]
-pub(crate) fn count_run(session: &mut Session, consumed: &[u8], took: Duration) {
+pub(crate) fn count_run(session: &mut Session, consumed: &[u8], took: Duration, ended: Time) {
     let (is_blocked, is_in_multi, now) = (session.is_blocked(), session.is_in_multi(), session.now());
-    let caller = &mut session.caller;
-    if consumed.is_empty() && is_blocked == caller.counting.is_blocked {
-        return;
+    let (awaits_data, ended_waits, caller) = (session.awaits_data(), session.ended_waits(), &mut session.caller);
+    let slowlog = &caller.context.metrics.slowlog;
+    caller.counting.release(ended_waits, ended, slowlog);
+    if !consumed.is_empty() || is_blocked != caller.counting.is_blocked {
+        caller.counting.set_blocked(is_blocked);
+        caller.counting.stopwatch.end_run(ended);
+        let latency = ended.0.saturating_sub(caller.counting.stopwatch.arrival(now.time).0);
+        if let Some(offset) = caller.counting.last_request.take()
+            && latency / 1000 >= slowlog.threshold()
+        {
+            let (queued_micros, running_micros) = ((latency / 1000).saturating_sub(micros(took)), micros(took));
+            let parts = Parts { queued_micros, running_micros, ..Parts::default() };
+            Logger { slowlog, client: &caller.client }.log_if_slow(&consumed[offset..], now, ended, parts);
+        }
+        publish_run(caller, now.time, consumed.len(), (took, latency), is_in_multi);
     }
-    caller.counting.set_blocked(is_blocked);
-    if let Some(offset) = caller.counting.last_request.take() {
-        caller.log_if_slow(&consumed[offset..], now, took);
+    if awaits_data {
+        caller.counting.stopwatch.await_data();
     }
-    publish_run(caller, now.time, consumed.len(), took, is_in_multi);
 }
 
 /// Publishes the counts of the run so far, for a command that is about to show them.
 pub(super) fn publish(call: &mut Call) {
-    publish_run(call.caller, call.now.time, 0, Duration::ZERO, false);
+    let now = call.now.time;
+    let latency = now.0 - call.caller.counting.stopwatch.arrival(now).0;
+    publish_run(call.caller, now, 0, (Duration::ZERO, latency), false);
 }
 
-/// Lets other threads see this run's counts, and this connection's state.
+/// Lets other threads see this run's counts, and this connection's state. The `latency` is in nanoseconds.
 #[inline]
-fn publish_run(caller: &mut Caller, now: Time, input_bytes: usize, took: Duration, is_in_multi: bool) {
+fn publish_run(
+    caller: &mut Caller,
+    now: Time,
+    input_bytes: usize,
+    (took, latency): (Duration, u64),
+    is_in_multi: bool,
+) {
     let Counting { thread, command, streak, calls, lookups, is_blocked, countdown, audience, .. } =
         &mut caller.counting;
     let (streak, mut nanos, mut counts) = (std::mem::take(streak), took.as_nanos() as u64, thread.lock());
-    let mut all_calls = streak;
+    let mut all_calls = streak.all;
     if !calls.is_empty() {
-        all_calls += calls.iter().map(|(_, calls)| calls).sum::<u64>();
+        all_calls += calls.iter().map(|(_, calls)| calls.all).sum::<u64>();
         let nanos_each = nanos / all_calls;
-        for (name, calls) in std::mem::take(calls) {
-            counts.count_calls(name, calls, calls * nanos_each, now);
+        for (name, Calls { all, withheld }) in std::mem::take(calls) {
+            counts.count_calls(name, all, all * nanos_each, now).record(latency, all - withheld);
         }
-        nanos = streak * nanos_each;
+        nanos = streak.all * nanos_each;
     }
-    if streak > 0 {
-        counts.count_calls(command, streak, nanos, now);
+    if streak.all > 0 {
+        counts.count_calls(command, streak.all, nanos, now).record(latency, streak.all - streak.withheld);
     }
     counts.lookups += std::mem::take(lookups);
     counts.input_bytes += input_bytes as u64;

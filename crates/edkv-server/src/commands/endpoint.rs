@@ -22,7 +22,16 @@ impl<'p> Endpoint<'p> {
 
     /// Redis clients expect a node id of forty hexadecimal digits.
     pub(super) fn id(self) -> String {
-        let (name, kind) = (crc32fast::hash(self.node.id.as_bytes()), u8::from(self.is_replica_address));
+        self.id_of_kind(self.is_replica_address.into())
+    }
+
+    /// Another id for a `replica` address, under which `CLUSTER NODES` lists it as a replica of one more `master`.
+    pub(super) fn alias_for(self, master: Self) -> String {
+        self.id_of_kind(2 + u64::from(master.node.number))
+    }
+
+    fn id_of_kind(self, kind: u64) -> String {
+        let name = crc32fast::hash(self.node.id.as_bytes());
         format!("{name:08x}{kind:024x}{:08x}", self.node.number)
     }
 

@@ -84,7 +84,8 @@ fn server(call: &Call, _: &Counts, fields: &mut Fields) {
     fields
         .add("redis_version", REDIS_VERSION)
         .add("redis_mode", "cluster")
-        .add("edkv_version", env!("CARGO_PKG_VERSION"))
+        .add("edkv_version", crate::release::RELEASE)
+        .add("edkv_commit", crate::release::commit())
         .add("edkv_node", &call.node.host.cluster.me.id)
         .add("edkv_zone", &call.node.host.cluster.me.zone)
         .add("availability_zone", &call.node.host.cluster.me.zone)
@@ -127,6 +128,10 @@ fn memory(call: &Call, _: &Counts, fields: &mut Fields) {
         .add("mem_fragmentation_ratio", format_args!("{fragmentation:.2}"))
         .add("mem_clients_normal", status.client_bytes)
         .add("mem_replication_backlog", status.window_bytes + status.retained_bytes);
+    let ids = call.node.host.replicas.each_shard(|shard| shard.store().ids());
+    let (count, bytes) = ids.fold((0, 0), |sum, shard| (sum.0 + shard.0, sum.1 + shard.1));
+    fields.add("write_ids", count);
+    fields.add("used_memory_for_ids", bytes);
 }
 
 /// A node accepts no client until it has loaded its data, and never forks.

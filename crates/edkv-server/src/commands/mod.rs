@@ -6,32 +6,37 @@
 
 mod access;
 mod acl;
+mod archive;
 mod backup;
 mod caller;
 mod client;
 mod cluster;
 mod counting;
 mod endpoint;
-mod import;
 mod info;
 mod masters;
 mod monitor;
 mod node;
+mod old_imports;
 mod placement;
+mod prefixes;
 mod recovery;
 mod sampling;
 mod server;
 mod slowlog;
 mod statistics;
 mod survey;
+mod tail;
 mod tickets;
+mod timing;
 
 pub(crate) use self::access::Login;
 pub(crate) use self::acl::follow_users;
 pub(crate) use self::caller::Caller;
-pub(crate) use self::counting::count_run;
+pub(crate) use self::counting::{count_run, kind_of};
 pub(crate) use self::monitor::write_monitored;
 pub(crate) use self::node::Context;
+pub use self::node::catalog;
 pub(crate) use self::placement::{init_reply, init_request};
 pub(crate) use self::survey::Surveys;
 
@@ -46,14 +51,16 @@ fn rows() -> impl Iterator<Item = Command> {
         backup::rows,
         client::rows,
         cluster::rows,
-        import::rows,
         info::rows,
         monitor::rows,
         placement::rows,
+        prefixes::rows,
         recovery::rows,
         server::rows,
         slowlog::rows,
         statistics::rows,
+        archive::rows,
+        tail::rows,
         tickets::rows,
     ];
     families.into_iter().flat_map(|rows| rows())

@@ -25,6 +25,11 @@ use crate::state::{LocalHost, LockedShard};
 
 static TABLE: LazyLock<Table<Context>> = LazyLock::new(|| Table::new(super::rows()));
 
+/// The commands that a user's rules may name.
+pub fn catalog() -> &'static dyn edkv_acl::Catalog {
+    &*TABLE
+}
+
 /// The shared state that commands use.
 pub(crate) struct Context {
     pub(crate) host: LocalHost,
@@ -104,13 +109,12 @@ impl Node for Context {
         census
     }
 
-    fn recent_counts(&self, family: Family, since: Time, now: Now) -> Option<Counts> {
-        let errands = &self.host.cluster.errands;
-        let counts = errands.censuses.recent(&self.host, family, since, now.time);
-        if counts.is_none() {
-            errands.changed.notify_one();
-        }
-        counts
+    fn recent_counts(&self, family: Family) -> Counts {
+        self.host.cluster.errands.censuses.recent(family)
+    }
+
+    fn cluster_version(&self) -> edkv_wire::Version {
+        self.host.cluster.placement().cluster_version
     }
 
     #[inline(always)]

@@ -1,6 +1,7 @@
 //! `ED.PLACEMENT` and `ED.PLACE`, by which `edkv node` and `edkv config` read and change the placement, in JSON. Also
 //! `ED.INIT`, which acts only on a node that is not yet in a cluster (see `lifecycle/startup/`).
 
+use edkv_cluster::regions::RegionChange;
 use edkv_cluster::{AdminOp, OrderName};
 use edkv_core::bootstrap::{Request, Stage};
 use edkv_core::framing;
@@ -47,7 +48,7 @@ fn init(call: &mut Call, args: Args) -> Result {
 
 /// `ED.ID`: the cluster's first id, which no recovery changes. It is also the id of each shard's first history.
 fn cluster_id(call: &mut Call, _: Args) -> Result {
-    call.note_generation(edkv_session::Generation::Id);
+    call.note_question_of_id();
     let id = call.node.host.cluster.placement().first_id().to_string();
     call.out().bulk(id);
     Ok(())
@@ -55,7 +56,7 @@ fn cluster_id(call: &mut Call, _: Args) -> Result {
 
 /// `ED.IDS`: every id by which a client may name the cluster, oldest first.
 fn cluster_ids(call: &mut Call, _: Args) -> Result {
-    call.note_generation(edkv_session::Generation::Ids);
+    call.note_question_of_id();
     let ids = call.node.host.cluster.desk.ids();
     call.out().array(ids.len());
     ids.iter().for_each(|id| call.out().bulk(id.to_string()));
@@ -82,12 +83,26 @@ fn place(call: &mut Call, args: Args) -> Result {
     if let AdminOp::Users(_) = op {
         return Err(bad_input("bad operation: ACL SETUSER changes users"));
     }
+    if let AdminOp::Region(RegionChange::Copy(..)) = op {
+        return Err(bad_input("bad operation: only the relay copies users and settings"));
+    }
     let name = match args[2..] {
         [] => None,
         [id, after] => Some(OrderName { id: number(id)?, after: number(after)? }),
         _ => return Err(bad_input("syntax error: use ED.PLACE operation [id version]")),
     };
-    call.caller.describe_for_audit(serde_json::to_string(&op).expect("an operation is plain data"));
+    let detail = match &op {
+        AdminOp::Region(RegionChange::Show(_)) if !super::acl::may_set_users(call) => {
+            return Err(edkv_wire::ErrorReply::Other(
+                "NOPERM a restore replaces the users, so it needs ACL SETUSER".into(),
+            )
+            .into());
+        }
+        // The rest has the hashes of passwords.
+        AdminOp::Region(RegionChange::Show(shown)) => serde_json::to_string(&shown.0),
+        op => serde_json::to_string(op),
+    };
+    call.caller.describe_for_audit(detail.expect("an operation is plain data"));
     let host = &call.node.host;
     match unless_superseded(call, || rebalance::submit_admin_op(host, &op, name)) {
         Ok(Outcome::InForce(version)) => call.out().int(version as i64),

@@ -7,7 +7,24 @@ use edkv_session::{Args, Flags, Result, bad_input};
 use super::{Call, Command};
 
 pub(super) fn rows() -> Vec<Command> {
-    vec![Command::new("ed.recover", 3, Flags::ADMIN | Flags::NO_MULTI, recover)]
+    vec![
+        Command::new("ed.recover", 3, Flags::ADMIN | Flags::NO_MULTI, recover),
+        Command::new("ed.returnedusers", -1, Flags::ADMIN | Flags::NO_MULTI, returned_users),
+    ]
+}
+
+/// `ED.RETURNEDUSERS [file]` gives, as JSON, the lists of users that this node has saved on joining a recovered cluster.
+/// With a file's name, it first acknowledges that list, which is left out as soon as that is on disk.
+fn returned_users(call: &mut Call, args: Args) -> Result {
+    super::check_loaded(call)?;
+    let desk = &call.node.host.cluster.desk;
+    match args {
+        [_] => {}
+        [_, name] => desk.acknowledge_users(&String::from_utf8_lossy(name)),
+        _ => return Err(bad_input("name one file at most")),
+    }
+    call.out().bulk(serde_json::to_string(&desk.returned_users()).expect("it is plain data"));
+    Ok(())
 }
 
 /// `ED.RECOVER node request` runs one step of `edkv recover`. The request and the reply are encoded with

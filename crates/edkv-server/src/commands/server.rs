@@ -23,6 +23,7 @@ pub(super) fn rows() -> Vec<Command> {
     vec![
         Command::new("ed.status", 1, Flags::NONE, status),
         Command::new("ed.confirmclock", 1, Flags::ADMIN | Flags::NO_MULTI, confirm_clock),
+        Command::new("ed.preparereboot", 1, Flags::ADMIN | Flags::NO_MULTI, prepare_reboot),
         Command::new("role", 1, Flags::NONE, role),
         Command::with_subcommands("module", Flags::NONE, [Command::new("module list", 2, Flags::NONE, list_nothing)]),
         Command::new("time", 1, Flags::NONE, time),
@@ -51,6 +52,15 @@ fn confirm_clock(call: &mut Call, _: Args) -> Result {
     tracing::warn!("an operator has confirmed this node's wall clock");
     call.node.host.confirm_clock();
     call.out().ok();
+    Ok(())
+}
+
+/// `ED.PREPAREREBOOT` replies with the groups that are not yet ready for a reboot of this machine. Each call takes them a step.
+fn prepare_reboot(call: &mut Call, _: Args) -> Result {
+    super::check_loaded(call)?;
+    let (unready, out) = (call.node.host.replicas.prepare_reboot(), call.out());
+    out.array(unready.len());
+    unready.into_iter().for_each(|group| out.int(group.into()));
     Ok(())
 }
 

@@ -1,15 +1,18 @@
-//! `SLOWLOG`, and what goes into the slow log. `counting.rs` times the commands.
+//! `SLOWLOG` and `ED.SLOW`, and what goes into the slow log. `timing.rs` times the commands.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
+use ed_raft::Time;
 use edkv_core::replica::Now;
-use edkv_session::{Args, Flags, Node, Result, Subject, bad_input, number, wrong_arity_of_subcommand};
+use edkv_session::{
+    Args, Caller as _, Flags, Node, Result, Right, Subject, bad_input, number, wrong_arity_of_subcommand,
+};
 use edkv_wire::resp::{Limits, RequestParser};
+use edkv_wire::slow::{Parts, SlowRequest};
 
 use super::{Call, Command, Context};
 use crate::observe::clients::Client;
-use crate::observe::slowlog::{Entry, MAX_ENTRIES, SlowLog, abridge};
+use crate::observe::slowlog::{Entry, MAX_ENTRIES, abridge};
 
 const DEFAULT_COUNT: usize = 10;
 
@@ -19,7 +22,7 @@ pub(super) fn rows() -> Vec<Command> {
         Command::new("slowlog len", 2, Flags::NONE, len),
         Command::new("slowlog reset", 2, Flags::ADMIN, reset),
     ];
-    vec![Command::with_subcommands("slowlog", Flags::NONE, subcommands)]
+    vec![Command::with_subcommands("slowlog", Flags::NONE, subcommands), Command::new("ed.slow", 1, Flags::SLOW, slow)]
 }
 
 /// A request as others may see it. Only a command on keys keeps its arguments, since any other argument might be a password.
@@ -30,20 +33,51 @@ pub(super) fn without_secrets<'a>(
     args.enumerate().map(move |(place, arg)| if place == 0 || flags.has(Flags::DATA) { arg } else { b"(redacted)" })
 }
 
-/// Logs the request at the start of `input`, unless its command is unknown: that name might be a password.
+/// The entry for the request at the start of `input`, unless its command is unknown: that name might be a password.
 #[cold]
-pub(super) fn add(slowlog: &SlowLog, client: &Client, input: &[u8], now: Now, took: Duration) {
+pub(super) fn entry(client: &Client, input: &[u8], now: Now, at: Time, parts: Parts) -> Option<Entry> {
     let mut parser = RequestParser::new(Limits::default());
-    let Ok(Some(request)) = parser.parse(input) else { return };
-    let Some(command) = request.args.get(0).and_then(|name| Context::table().named(name)) else { return };
-    slowlog.add(Entry {
+    let request = parser.parse(input).ok()??;
+    let command = Context::table().named(request.args.get(0)?)?;
+    Some(Entry {
         subject: Subject::of(command, &Vec::from_iter(request.args.iter())),
         unix_seconds: now.unix_ms / 1000,
-        took,
+        at,
+        parts,
+        is_sync: is_sync(command.name),
         args: abridge(without_secrets(command.flags, request.args.iter()), request.args.len()),
         address: client.address,
         client_name: client.labels.lock().name.clone(),
-    });
+    })
+}
+
+/// Whether a wait for durability is all that `command` does.
+pub(super) fn is_sync(command: &str) -> bool {
+    matches!(command, "ed.sync" | "ed.fate")
+}
+
+/// `ED.SLOW`. An operator may read no key, and must still see what is slow. So where `SLOWLOG GET` hides a whole entry,
+/// this hides only the arguments.
+fn slow(call: &mut Call, _: Args) -> Result {
+    call.require_permit(true)?;
+    let (has_data, permissions) = (call.caller.has(Right::Data), call.caller.permissions());
+    let printable = |text: &[u8]| text.escape_ascii().to_string();
+    let entries = call.node.metrics.slowlog.latest(MAX_ENTRIES);
+    let requests = Vec::from_iter(entries.iter().map(|(id, entry)| {
+        let is_visible = has_data && entry.subject.is_visible_with(permissions);
+        let shown = if is_visible { &entry.args[..] } else { &entry.args[..1] };
+        SlowRequest {
+            id: *id,
+            age_ms: (call.now.time - entry.at).as_millis() as u64,
+            parts: entry.parts,
+            request: shown.iter().map(|arg| printable(arg)).collect(),
+            hides_arguments: !is_visible,
+            address: entry.address.to_string(),
+            name: printable(entry.client_name.as_bytes()),
+        }
+    }));
+    let json = serde_json::to_string(&requests).expect("it is plain data");
+    call.write_long_reply(|out| out.bulk(&json))
 }
 
 /// `SLOWLOG GET [count]`
@@ -62,7 +96,7 @@ fn get(call: &mut Call, args: Args) -> Result {
         out.array(entries.len());
         for (id, entry) in &entries {
             out.array(6);
-            [*id, entry.unix_seconds, entry.took.as_micros() as u64].into_iter().for_each(|it| out.int(it as i64));
+            [*id, entry.unix_seconds, entry.parts.total_micros()].into_iter().for_each(|it| out.int(it as i64));
             out.array(entry.args.len());
             entry.args.iter().for_each(|arg| out.bulk(arg));
             out.bulk(entry.address.to_string());

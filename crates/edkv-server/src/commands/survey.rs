@@ -115,5 +115,5 @@ pub(super) fn reply(call: &mut Call, listing: Listing, encode: impl FnOnce(&Surv
     }
     let reply = state.encoded((listing, call.out().protocol()), encode);
     drop(state);
-    call.write_long_reply(|out| out.append(&reply))
+    call.write_shared_reply(&reply)
 }

@@ -29,7 +29,7 @@ use super::startup::Directories;
 use super::{Error, Options, upkeep};
 use crate::client::{ClientPool, Entrance, accept_clients};
 use crate::clock;
-use crate::commands::Context;
+use crate::commands::{Context, kind_of};
 use crate::observe::http;
 use crate::peer;
 use crate::state::{Cluster, HeardOf, LocalHost};
@@ -83,7 +83,7 @@ impl Reception {
             self.tasks
                 .spawn(self.thread.run(move || accept_clients(entrance, watch_here(clients), readers.map(watch_here))));
             if let Some(listener) = listeners.http.clone() {
-                self.tasks.spawn(http::serve(http::routes_of(self.context.reporter), listener));
+                self.tasks.spawn(http::serve(http::routes_of(self.context.reporter, kind_of), listener));
             }
         }
     }
@@ -198,10 +198,10 @@ fn load_small_files(options: &Options, host: LocalHost, log: &Log, recovered: &R
     cluster.watchwords.set(Watchwords::load(&disk, me.number, |sealed| key.as_ref()?.open(sealed))?);
     cluster.witnesses.set(Witnesses::load(&disk, NodeId(me.number), log.standing())?);
     cluster.peer_clocks.set(PeerClocks::load(&disk, recovered.incarnation, clock::unslewed_boot_time())?);
+    tokio::spawn(crate::peer::watch_own_clock(cluster));
     cluster.desk.set_disk_incarnation(recovered.incarnation);
     cluster.clock_record.load(host, &disk)?;
-    cluster.detector.silences.load(&disk)?;
-    cluster.imported.load(&disk)
+    cluster.detector.silences.load(&disk)
 }
 
 /// How many replicas are loaded side by side. At least two, so that one can compute while the other waits for the device.

@@ -36,7 +36,7 @@ use self::listeners::Listeners;
 use self::loading::{Loaded, Reception};
 pub use self::options::{Options, Origin, Seed};
 use self::reconciler::{Reconciler, await_catch_up, plan_for_ever};
-pub use self::restart::prepare_restart;
+pub use self::restart::{prepare_restart, without_stop_signals};
 use self::startup::{Directories, find_cluster};
 use crate::client::{ClientPool, Entrance};
 use crate::clock;
@@ -100,9 +100,7 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
 }
 
 async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut signalled = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
-    restart::note_signals()?;
+    let mut signalled = restart::await_signals()?;
     // With SIGXFSZ handled, a limit on file sizes fails the write as a full disk does, and does not kill the
     // process.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
@@ -144,6 +142,7 @@ async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
                 () = signalled() => Ok(()),
                 Err(missed) = addresses_checked => Err(missed),
             };
+            shutdown::prepare_any_reboot(host, &options.runtime_dir).await;
             shutdown::stop(host, log).await.and(cause)
         };
         let outcome = tokio::select! {
@@ -218,7 +217,8 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
     tokio::spawn(reserve_descriptors(cluster, workers.count()));
     // Each replica is given this placement as it is loaded.
     cluster.desk.note_in_force(&cluster.placement());
-    let replicas = leak(Replicas::new(options.cores, workers, control, log, disk, memory.clone()));
+    let replicas =
+        leak(Replicas::new((options.cores, options.threads.get()), workers, control, log, disk, memory.clone()));
     let host = LocalHost { cluster, replicas };
     peer::inform_hub(&replicas.hub, cluster.id(), &cluster.placement(), memory);
     replicas.hub.broker.pause_publishing();
@@ -250,7 +250,7 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
     });
     context.security.logins.set_users(&cluster.placement().users);
     tokio::spawn(follow_users(context));
-    let storage = Storage { cluster, replicas, workers, log, disk, metrics };
+    let storage = Storage { cluster, replicas, workers, log, disk, metrics, loads };
     Ok(Parts { context, loops, replication: (replication, control_receiver), storage })
 }
 
@@ -262,7 +262,8 @@ async fn start(
     entrance: &'static Entrance,
     loaded: Loaded,
 ) -> Result<Running, Error> {
-    let Parts { context: &Context { host, metrics, ref memory, .. }, loops, replication, storage } = parts;
+    let Parts { context: &Context { host, metrics, ref memory, ref security, .. }, loops, replication, storage } =
+        parts;
     let Loaded { log: log_files, reconciler, is_blank } = loaded;
     let (standing, directory, log) = (log_files.standing(), log_files.reserve(), storage.log);
     let (cluster, placement, loads) = (host.cluster, host.cluster.placement(), replication.0.loads);
@@ -279,7 +280,6 @@ async fn start(
     let admit_forwarded = move |stream, user: &str| entrance.admit_forwarded(stream, user);
     tokio::spawn(peer::accept_peers(host, peer_listener, peer_threads, push_thread, admit_forwarded));
     tokio::spawn(peer::gossip(host));
-    tokio::spawn(peer::exchange_import_records(cluster));
     tokio::spawn(peer::compare_clocks_for_ever(cluster));
     if is_lone {
         tokio::select! {
@@ -291,6 +291,9 @@ async fn start(
     tokio::spawn(peer::run_errands(host));
     tokio::spawn(peer::follow_refoundings(host));
     tokio::spawn(plan_for_ever(host));
+    tokio::spawn(crate::archive::archive_for_ever(host));
+    tokio::spawn(crate::relay::relay_for_ever(host, security));
+    tokio::spawn(crate::relay::dismiss_clients_for_ever(host, &metrics.clients));
     tokio::spawn(reconciler::adopt_for_ever(host));
     tokio::spawn(metrics.monitors.distribute_for_ever());
     tokio::spawn(async move {

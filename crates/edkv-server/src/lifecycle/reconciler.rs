@@ -16,6 +16,7 @@ use edkv_core::bootstrap::save_placement;
 use edkv_core::rebalance::{self, Planning, Reconciling};
 use edkv_core::recovery::Steward;
 use edkv_core::replica::{Export, RecoveryError, Shard};
+use edkv_core::stragglers::{self, Returning};
 use edkv_log::{Log, RealDisk, Recovered, Reserve};
 use edkv_wire::META_GROUP;
 use parking_lot::Mutex;
@@ -58,6 +59,7 @@ impl Reconciler {
     pub(crate) fn new(host: LocalHost, data: PathBuf, log: &Log, recovered: &Recovered) -> io::Result<Self> {
         host.cluster.saved_version.store(host.cluster.placement().version, Ordering::Relaxed);
         host.cluster.desk.load_successor(&log.reserve())?;
+        host.cluster.desk.load_returned_users(&log.reserve())?;
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let saved_cluster_version = host.cluster.placement().cluster_version;
         let steward = Arc::new(Steward::new(Arc::new(RealDisk::existing(&data)?), log.checkpoints(), boot)?.into());
@@ -161,18 +163,22 @@ fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-/// Clears `is_catching_up` once every replica that the node started with has caught up. Leadership can then return.
+/// Clears `is_catching_up` once the replicas that the node started with have caught up, apart from those of
+/// [`stragglers`]. Leadership can then return.
 pub(crate) async fn await_catch_up(host: LocalHost) {
-    let (began, mut behind) =
-        (clock::now().time, host.cluster.placement().groups_on(host.cluster.me.number).collect::<Vec<_>>());
-    while !behind.is_empty() {
+    let groups = Vec::from_iter(host.cluster.placement().groups_on(host.cluster.me.number));
+    let (began, mut replicas) = (clock::now().time, vec![Returning { leader: None, is_behind: true }; groups.len()]);
+    while !stragglers::are_all_that_is_left(&replicas) {
         tokio::time::sleep(REVIEW_EVERY).await;
         let now = clock::now();
-        let is_behind = |shard: &mut Shard| {
-            let limit = if shard.replica().leader().is_some() { CATCH_UP_LIMITS.1 } else { CATCH_UP_LIMITS.0 };
-            !shard.is_ready(now) && now.time - began < limit
+        let look = |shard: &mut Shard| {
+            let leader = shard.replica().leader();
+            let limit = if leader.is_some() { CATCH_UP_LIMITS.1 } else { CATCH_UP_LIMITS.0 };
+            Returning { leader, is_behind: !shard.is_ready(now) && now.time - began < limit }
         };
-        behind.retain(|&group| host.replicas.with_shard(group, is_behind) == Some(true));
+        for (&group, replica) in groups.iter().zip(&mut replicas).filter(|(_, it)| it.is_behind) {
+            *replica = host.replicas.with_shard(group, look).unwrap_or(Returning { is_behind: false, ..*replica });
+        }
     }
     host.replicas.is_catching_up.store(false, Ordering::Relaxed);
 }
@@ -203,7 +209,7 @@ pub(crate) async fn plan_for_ever(host: LocalHost) {
 /// Waits for the next review. A version that the planner has just stored is spread by that review, so the wait ends as
 /// soon as that version is durable. Every move waits for two versions.
 async fn pause_planner(host: &LocalHost, reports: &mut watch::Receiver<()>) {
-    let is_storing = || host.replicas.with_shard(META_GROUP, |it| !it.replica().is_all_committed()) == Some(true);
+    let is_storing = || host.replicas.with_shard(META_GROUP, |it| !it.replica().log().is_all_committed()) == Some(true);
     // Half of a shard serves nobody until its leader's report of a split has been acted on.
     if !is_storing() && host.cluster.placement().splitting.is_some() {
         return drop(tokio::time::timeout(REVIEW_EVERY, reports.changed()).await);

@@ -1,6 +1,7 @@
 //! Graceful shutdown. [`Stopping`] decides when the node may exit.
 
 use std::io;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -23,6 +24,33 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the node waits for clients to read their replies, and to end their transactions.
 const CLIENTS_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The empty directory by which the systemd unit says that the machine is about to reboot.
+const REBOOT_NOTICE: &str = "rebooting";
+/// Five of these leases show that a voter is absent, and the rest are for writing it off.
+const LEASES_TO_PREPARE_A_REBOOT: u32 = 25;
+
+/// If the machine is about to reboot, has each group get ready to serve afterwards. A plain stop must not: a group that has
+/// written off a voter cannot start without either of the others.
+pub(crate) async fn prepare_any_reboot(host: LocalHost, runtime_dir: &Path) {
+    if std::fs::remove_dir(runtime_dir.join(REBOOT_NOTICE)).is_err() {
+        return;
+    }
+    if host.cluster.placement().cluster_version < edkv_wire::Version::FOURTH {
+        return tracing::info!("no reboot is prepared until the upgrade has been finalized");
+    }
+    let lease = host.cluster.settings().timing.lease;
+    let give_up_at = clock::now().time + lease * LEASES_TO_PREPARE_A_REBOOT;
+    loop {
+        match host.replicas.prepare_reboot().len() {
+            0 => return tracing::info!("every shard is ready for the reboot"),
+            groups if clock::now().time >= give_up_at => {
+                return tracing::warn!(groups, "after the reboot, some shards may wait for an absent node");
+            }
+            _ => sleep(lease / 4).await,
+        }
+    }
+}
+
 /// Transfers the leadership of every shard that has a successor, and ends the other terms without loss. Fails if any
 /// acknowledged write is not known to be durable.
 pub(crate) async fn stop(host: LocalHost, log: &LogQueue) -> Result<(), Error> {
@@ -36,7 +64,13 @@ pub(crate) async fn stop(host: LocalHost, log: &LogQueue) -> Result<(), Error> {
             shard.stop_status()
         };
         let groups: Vec<StopStatus> = host.replicas.each_group(retire).collect();
-        if stopping.may_exit(clock::now().time, host.cluster.settings().timing.lease, &groups, log.backlog()) {
+        let lease = host.cluster.settings().timing.lease;
+        if stopping.may_exit(clock::now().time, lease, &groups, log.backlog()) {
+            if groups.iter().any(|group| !group.has_retired) {
+                // The releases need a moment to reach the followers and the log.
+                host.replicas.each_group(|shard| shard.give_up(clock::now())).for_each(drop);
+                sleep(lease / 2).await;
+            }
             break;
         }
         sleep(POLL_INTERVAL).await;

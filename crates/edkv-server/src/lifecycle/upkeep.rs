@@ -45,7 +45,7 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
         }
         drop(spawn_blocking(move || save_small_files(host, &disk)).await);
         let news = placements.wait_for(|it| it.removed.len() > placement.removed.len() || id_in_force(it) != id);
-        tokio::select! { _ = news => {}, () = host.cluster.imported.offered.notified() => {}, () = sleep(SAVE_EVERY) => {} }
+        tokio::select! { _ = news => {}, () = sleep(SAVE_EVERY) => {} }
     }
 }
 
@@ -69,7 +69,6 @@ pub(super) fn save_small_files(host: LocalHost, disk: &Reserve) -> io::Result<()
         .and(cluster.peer_clocks.save(disk, &placement))
         .and(cluster.heard_of.save(disk, &placement))
         .and(cluster.detector.silences.save(disk, &placement))
-        .and(cluster.imported.save(disk, &placement))
         .and(cluster.clock_record.save(host, disk))
 }
 

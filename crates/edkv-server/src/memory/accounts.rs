@@ -159,7 +159,7 @@ impl Memory {
     }
 
     fn limit_for_clients(&self) -> u64 {
-        self.shares().for_clients(self.key_bytes())
+        self.shares().left_for_clients(self.key_bytes())
     }
 
     /// Evicts the greediest connections until the rest fit. Returns false if `asker` cannot keep its charge.
@@ -174,7 +174,7 @@ impl Memory {
             return false;
         }
         // An evicted connection frees nothing until its thread polls it, so the overdraft meanwhile is limited.
-        self.accounts.total() <= limit + self.shares().clients / 2
+        self.accounts.total() <= limit + limit.min(self.shares().clients) / 2
     }
 }
 

@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use edkv_allocator::{Allocator, Gauges};
+use edkv_cluster::Placement;
 use edkv_core::node::{Shares, Totals};
 use edkv_core::replica::{Budget, Usage};
 use edkv_wire::status::MemoryStatus;
@@ -34,14 +35,16 @@ const BYTES_PER_REPLAY: u64 = 12 << 20;
 
 /// The most memory that restored keys may take, under this `max_memory`.
 pub(crate) fn room_for_restore(max_memory: Option<u64>) -> u64 {
-    Shares::of(max_memory.unwrap_or_else(monitor::default_limit)).keys_and_copy()
+    Shares::of(max_memory.unwrap_or_else(|| monitor::default_limit(monitor::available_bytes()))).keys_and_copy()
 }
 
 pub(crate) struct Memory {
     allocator: Allocator,
-    /// The default of `max_memory`.
-    default_limit: u64,
+    /// What the machine and the cgroup allowed the process when it started.
+    available: u64,
     limit: AtomicU64,
+    /// Whether durable keys have a [reserve](Shares::with_reserve).
+    has_reserve: AtomicBool,
     replica_count: AtomicU64,
     /// The sum over all replicas.
     replicas: UsageCell,
@@ -80,13 +83,14 @@ impl UsageCell {
 
 impl Memory {
     pub(crate) fn new(allocator: Allocator, max_memory: Option<u64>) -> Self {
-        let default_limit = monitor::default_limit();
+        let available = monitor::available_bytes();
         let (limit, replica_count, replicas, largest, accounts, garbage, is_freeing) = Default::default();
         let disk_for_feeds = AtomicU64::new(u64::MAX);
         let memory = Self {
             allocator,
-            default_limit,
+            available,
             limit,
+            has_reserve: AtomicBool::new(false),
             replica_count,
             replicas,
             largest,
@@ -100,9 +104,31 @@ impl Memory {
         memory
     }
 
-    pub(crate) fn set_limit(&self, max_memory: Option<u64>) {
-        self.limit.store(max_memory.unwrap_or(self.default_limit), Relaxed);
+    /// Takes the limit and the reserve from `placement`.
+    pub(crate) fn follow(&self, placement: &Placement) {
+        self.has_reserve.store(placement.has_memory_reserve(), Relaxed);
+        self.set_limit(placement.settings.max_memory);
+    }
+
+    fn set_limit(&self, max_memory: Option<u64>) {
+        let limit = max_memory.unwrap_or(monitor::default_limit(self.available));
+        if self.limit.swap(limit, Relaxed) != limit
+            && let Some(problem) = self.limit_problem()
+        {
+            tracing::warn!("{problem}");
+        }
         self.update_ceiling();
+    }
+
+    /// Reports a `max_memory` that the process cannot get. The setting is the whole cluster's, so no node refuses it.
+    pub(crate) fn limit_problem(&self) -> Option<String> {
+        (self.limit() > self.available).then(|| {
+            let [limit, available] = [self.limit(), self.available].map(|bytes| bytes >> 20);
+            format!(
+                "max_memory is {limit} MiB, but the machine or the cgroup gave this node {available} MiB at its start, so \
+                 Linux may kill the node before it refuses a put; lower max_memory, or restart the node with more memory"
+            )
+        })
     }
 
     fn update_ceiling(&self) {
@@ -208,6 +234,7 @@ impl Memory {
             resident_bytes: (self.allocator.resident_bytes)(),
             heap_bytes: self.heap_bytes(),
             max_key_bytes: shares.for_keys(),
+            reserve_bytes: shares.reserve(),
             client_bytes: self.accounts.total(),
             window_bytes: replicas.window,
             retained_bytes: replicas.retained,
@@ -233,7 +260,9 @@ impl Memory {
     #[inline(always)]
     fn shares(&self) -> Shares {
         let Gauges { after_release, stranded, .. } = self.allocator.gauges;
-        let shares = Shares::of(self.limit()).with_largest_replica(self.largest.0.load(Relaxed));
+        let shares = Shares::of(self.limit());
+        let shares = if self.has_reserve.load(Relaxed) { shares.with_reserve() } else { shares };
+        let shares = shares.with_largest_replica(self.largest.0.load(Relaxed));
         shares.with_snapshots(self.replicas.get()).with_stranded(stranded.load(Relaxed), after_release.load(Relaxed))
     }
 

@@ -41,11 +41,16 @@ pub(crate) fn monitor_for_ever(
     }
 }
 
-/// Three quarters of the machine's memory, or of this process's tightest cgroup limit if that is lower.
-pub(super) fn default_limit() -> u64 {
+/// The default of `max_memory`, where the process can get `available` bytes.
+pub(super) fn default_limit(available: u64) -> u64 {
+    available / 4 * 3
+}
+
+/// The machine's memory, or this process's tightest cgroup limit if that is lower.
+pub(super) fn available_bytes() -> u64 {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = limit_files(&groups).filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
-    limits.chain(kibibytes("/proc/meminfo", "MemTotal:")).min().unwrap_or(1 << 60) / 4 * 3
+    limits.chain(kibibytes("/proc/meminfo", "MemTotal:")).min().unwrap_or(1 << 60)
 }
 
 /// The cgroup v1 and v2 files that may limit a process whose `/proc/self/cgroup` is `groups`. Above `memory.high`

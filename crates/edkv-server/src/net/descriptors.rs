@@ -38,6 +38,25 @@ const ONLY_FOR_PEERS: usize = 16;
 /// What the node needs for its threads and files, and (below) for its peers. Like the limit, these are the process's.
 static OWN: AtomicUsize = AtomicUsize::new(0);
 static FOR_PEERS: AtomicUsize = AtomicUsize::new(0);
+/// How many [`StrandPermit`]s exist.
+static STRANDS: AtomicUsize = AtomicUsize::new(0);
+
+/// Leave to keep a further connection of a [bundle](edkv_core::bundle), at either end. A link works without those, so they get
+/// only half of what all the clients would leave.
+pub(crate) struct StrandPermit(());
+
+impl StrandPermit {
+    pub(crate) fn take() -> Option<Self> {
+        let most = unreserved().saturating_sub(max_clients() + max_operators()) / 2;
+        STRANDS.fetch_update(Relaxed, Relaxed, |count| (count < most).then_some(count + 1)).ok().map(|_| Self(()))
+    }
+}
+
+impl Drop for StrandPermit {
+    fn drop(&mut self) {
+        STRANDS.fetch_sub(1, Relaxed);
+    }
+}
 
 /// The limit on open files leaves a node no room for clients.
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +90,7 @@ pub(crate) fn max_operators() -> usize {
 
 /// How many connections the node may open to forward commands, while it has so many `clients`.
 pub(crate) fn max_forwarding(clients: usize) -> usize {
-    unreserved().saturating_sub(clients + max_operators())
+    unreserved().saturating_sub(clients + max_operators() + STRANDS.load(Relaxed))
 }
 
 /// How many unauthenticated connections one port may have.

@@ -1,6 +1,5 @@
 //! Bounds the connections that have not authenticated yet, in number and in time.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
@@ -23,13 +22,15 @@ const GRACE_FOR_A_PLACE: Duration = Duration::from_millis(1);
 /// At the limit, the host that has the most places loses one. Refusing the newest would let idle connections lock
 /// everybody out.
 ///
-/// On the client port, that host's oldest connection first gets a grace. Otherwise thousands of clients that reconnect
-/// together would each be closed in mid-handshake, dial again, and so close the others. The other ports have no such
-/// crowds, and a wait there could cost a lease or a health check.
+/// The older half of a host's places are kept until they time out, and newcomers pass through the younger half. So a crowd
+/// that is too slow for its grace still gets in, half of the places at a time.
+///
+/// On the client port, the connection that is to lose its place first gets a grace. Otherwise thousands of clients that
+/// reconnect together would each be closed in mid-handshake, dial again, and so close the others. The other ports have no
+/// such crowds, and a wait there could cost a lease or a health check.
 ///
 /// The port waits for no grace in a *flood*, when connections are evicted and do not log in, since the kernel's backlog
-/// would overflow. The older half of a host's places then keep their grace, so that a slow crowd still gets in, and
-/// newcomers pass through the younger half.
+/// would overflow.
 pub(super) struct HandshakeLimiter {
     /// One permit for each connection, which it holds until it has authenticated or its descriptor is closed.
     room: Arc<Semaphore>,
@@ -64,15 +65,19 @@ pub(crate) struct Place {
 }
 
 impl Pending {
-    /// The host with the most places, and of several the one with the oldest.
-    fn greediest(&self) -> Option<(&Origin, &VecDeque<Waiting>)> {
-        self.by_host.iter().max_by_key(|(_, queue)| (queue.len(), Reverse(queue[0].id)))
+    /// The connection to close next: the middle one of the host with the most places. Of several such hosts' it is the
+    /// middle one again, so that the older connections stay even if each has a host of its own.
+    fn victim(&self) -> Option<(Origin, &Waiting)> {
+        let most = self.by_host.values().map(VecDeque::len).max()?;
+        let greediest = self.by_host.iter().filter(|(_, queue)| queue.len() == most);
+        let mut middles = Vec::from_iter(greediest.map(|(&host, queue)| (host, &queue[most / 2])));
+        let middle = middles.len() / 2;
+        Some(*middles.select_nth_unstable_by_key(middle, |(_, waiting)| waiting.id).1)
     }
 
     fn evict(&mut self, limit: usize) {
-        let Some((&host, queue)) = self.greediest() else { return };
-        let position = if queue[0].grace_ends <= Instant::now() { 0 } else { queue.len() / 2 };
-        self.remove(host, queue[position].id);
+        let Some((host, &Waiting { id, .. })) = self.victim() else { return };
+        self.remove(host, id);
         self.unanswered_evictions = limit.min(self.unanswered_evictions + 1);
     }
 
@@ -127,8 +132,10 @@ impl HandshakeLimiter {
 
     fn grace_to_await(&self) -> Option<Instant> {
         let pending = self.pending.lock();
-        let (ends, is_flood) = (pending.greediest()?.1[0].grace_ends, pending.unanswered_evictions > self.limit / 2);
-        (!is_flood && ends > Instant::now()).then_some(ends)
+        if pending.unanswered_evictions > self.limit / 4 {
+            return None;
+        }
+        Some(pending.victim()?.1.grace_ends).filter(|&ends| ends > Instant::now())
     }
 }
 
@@ -154,12 +161,17 @@ impl Drop for Place {
 
 #[cfg(test)]
 mod tests {
+    use tokio::sync::mpsc;
     use tokio::task::JoinSet;
+    use tokio::time::sleep;
 
     use super::*;
 
     const LIMIT: usize = 16;
     const GRACE: Duration = Duration::from_millis(100);
+
+    /// A client of this host that waits to be accepted, with the means to dial again.
+    struct Dial(u8, mpsc::UnboundedSender<Self>);
 
     /// Returns once each of `count` connections that never log in has had a place.
     async fn flood(limiter: &mut HandshakeLimiter, count: usize) -> JoinSet<io::Result<()>> {
@@ -175,6 +187,36 @@ mod tests {
     async fn a_flood_of_idle_connections_does_not_hold_up_the_port() {
         let mut limiter = HandshakeLimiter::new(LIMIT, GRACE);
         assert!(tokio::time::timeout(Duration::from_secs(30), flood(&mut limiter, 10_000)).await.is_ok());
+    }
+
+    /// Each client needs longer than the grace, and dials again if it is closed.
+    #[tokio::test]
+    async fn a_crowd_of_slow_clients_logs_in_from_however_many_hosts() {
+        const CROWD: usize = 4 * LIMIT;
+        for hosts in [1, 5, CROWD] {
+            let (mut limiter, (dial, mut backlog)) = (HandshakeLimiter::new(LIMIT, GRACE), mpsc::unbounded_channel());
+            (0..CROWD).for_each(|number| drop(dial.send(Dial((number % hosts) as u8, dial.clone()))));
+            drop(dial);
+            let accepting = async {
+                while let Some(Dial(host, dial)) = backlog.recv().await {
+                    let place = limiter.enter(([192, 0, 2, host], 1).into()).await;
+                    tokio::spawn(async move {
+                        if place
+                            .run(async {
+                                sleep(3 * GRACE).await;
+                                Ok(())
+                            })
+                            .await
+                            .is_err()
+                        {
+                            sleep(GRACE / 10).await;
+                            drop(dial.send(Dial(host, dial.clone())));
+                        }
+                    });
+                }
+            };
+            assert!(tokio::time::timeout(Duration::from_secs(30), accepting).await.is_ok(), "from {hosts} hosts");
+        }
     }
 
     #[tokio::test]

@@ -9,4 +9,5 @@ mod origin;
 pub(crate) mod passwords;
 pub(crate) mod security;
 pub(crate) mod silence;
+pub(crate) mod tcp_window;
 pub(crate) mod users;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use edkv_acl::{PasswordHash, Users};
 use edkv_secure::Password;
@@ -10,8 +11,10 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 use super::guesses::Guesses;
-use super::security::RELOAD_EVERY;
 use super::users::{Directory, OwnPasswords};
+
+/// How often the files of certificates and passwords are read. Polling needs no signal from whatever renews them.
+pub(super) const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
 /// What a line needs to [look random](looks_random). A date and a time have fewer digits, and a few words fewer switches.
 const FEWEST_CHARACTERS: usize = 16;
@@ -32,6 +35,8 @@ pub struct Logins {
     /// For the users `default` and `admin`.
     sources: Arc<[Vec<PasswordSource>; 2]>,
     directory: Arc<RwLock<Arc<Directory>>>,
+    /// The latest that were read for `admin`, once the files have changed.
+    admin: Arc<RwLock<Option<Vec<PasswordSource>>>>,
     /// Notified when the files have given other passwords.
     pub(crate) reloaded: Arc<Notify>,
     pub(crate) guesses: Arc<Guesses>,
@@ -51,6 +56,12 @@ impl Logins {
 
     pub(crate) fn directory(&self) -> Arc<Directory> {
         self.directory.read().clone()
+    }
+
+    /// The admin passwords that are in the node's files now.
+    pub(crate) fn admin_passwords(&self) -> Vec<Password> {
+        let latest = self.admin.read();
+        latest.as_ref().unwrap_or(&self.sources[1]).iter().flat_map(|source| source.passwords.clone()).collect()
     }
 
     pub(super) fn has_data_password(&self) -> bool {
@@ -87,6 +98,7 @@ impl Logins {
             match is_news.then(|| hashes(&sources)) {
                 Some(Ok(own)) if own != self.directory().own => {
                     self.set_own(own);
+                    *self.admin.write() = Some(sources[1].clone());
                     self.reloaded.notify_one();
                     tracing::info!("loaded new passwords");
                 }

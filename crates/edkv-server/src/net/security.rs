@@ -1,14 +1,11 @@
 //! Who may connect, and what each may do.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::path::PathBuf;
 
-use edkv_secure::{NodeCertificate, PeerTls};
+use edkv_secure::{Connector, Credentials, NodeCertificate, PeerTls};
 
-use super::passwords::Logins;
-
-/// How often the files of certificates and passwords are read. Polling needs no signal from whatever renews them.
-pub(super) const RELOAD_EVERY: Duration = Duration::from_secs(1);
+use super::passwords::{Logins, RELOAD_EVERY};
 
 // Every field is off by default, and the node then listens only on loopback. What each gains, and when to turn it on,
 // is beside its flag in crates/edkv/src/secrets.rs. journal/024-where-strangers-wait.md has the costs.
@@ -25,6 +22,10 @@ pub struct Security {
     pub insecure: bool,
     /// Whether clients may send their passwords without TLS beyond loopback.
     pub plaintext_clients: bool,
+    /// If set, a standby's node reaches its source over TLS.
+    pub source_tls: Option<Connector>,
+    /// If set, a file whose lines each have an address of the source, and the address to dial in its place.
+    pub source_routes: Option<PathBuf>,
 }
 
 /// One of a node's addresses.
@@ -52,6 +53,15 @@ impl Security {
     pub(crate) fn certificates(&self) -> impl Iterator<Item = (Port, &NodeCertificate)> {
         let peer = self.peer_tls.iter().map(|tls| (Port::Peer, tls.certificate()));
         self.client_tls.iter().map(|certificate| (Port::Client, certificate)).chain(peer)
+    }
+
+    /// How a standby's node logs in to its source: with one of its own admin passwords, and the next at each `attempt`.
+    pub(crate) fn for_source(&self, attempt: usize) -> Credentials {
+        let passwords = self.logins.admin_passwords();
+        let password = passwords.get(attempt % passwords.len().max(1)).cloned();
+        let may_be_clear = self.insecure || self.plaintext_clients;
+        let password = password.map(|password| if may_be_clear { password } else { password.only_in_private() });
+        Credentials { password, tls: self.source_tls.clone() }
     }
 
     /// The flags that the operator must add before `port` may listen on `address`, if any.

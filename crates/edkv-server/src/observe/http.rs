@@ -1,5 +1,5 @@
-//! `/health`, `/ready` and `/metrics`. They need no password, so each connection stays within a limited [`Place`]
-//! and gets one request.
+//! `/health`, `/ready`, `/metrics` and `/zones`. They need no password, so each connection stays within a limited
+//! [`Place`] and gets one request.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -14,6 +14,7 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
+use super::metrics::KindOf;
 use super::status::StatusReporter;
 use crate::net::accept::accept_each;
 use crate::net::limiter::Place;
@@ -21,11 +22,11 @@ use crate::net::security::Port;
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const METRICS_FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// How long a rendered page of metrics is shared with new callers while it is still being sent. A page can be a
+/// How long a rendered page is shared with new callers while it is still being sent. A page can be a
 /// megabyte, and a thousand callers that do not read must not get a copy each.
 const SHARE_PAGE_FOR: Duration = Duration::from_secs(1);
 
-/// A page of metrics, alive while some response holds it, and when it was rendered.
+/// A page, alive while some response holds it, and when it was rendered.
 type Page = (Weak<[u8]>, Instant);
 
 #[derive(Clone, Default)]
@@ -43,10 +44,11 @@ impl LatestPage {
     }
 }
 
-/// The routes of the three pages.
+/// The routes of the four pages.
 pub(crate) fn routes(
     is_ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
     metrics: impl Fn() -> String + Clone + Send + Sync + 'static,
+    zones: impl Fn() -> String + Clone + Send + Sync + 'static,
 ) -> Router {
     let ready = move || {
         let not_ready = (StatusCode::SERVICE_UNAVAILABLE, "not ready: `edkv status` says why\n");
@@ -54,13 +56,17 @@ pub(crate) fn routes(
     };
     let latest = LatestPage::default();
     let metrics = move || std::future::ready(([(header::CONTENT_TYPE, METRICS_FORMAT)], latest.share_or(&metrics)));
-    Router::new().route("/health", get("ok\n")).route("/ready", get(ready)).route("/metrics", get(metrics))
+    let latest = LatestPage::default();
+    let zones = move || std::future::ready(([(header::CONTENT_TYPE, "text/plain")], latest.share_or(&zones)));
+    let checks = Router::new().route("/health", get("ok\n")).route("/ready", get(ready));
+    checks.route("/metrics", get(metrics)).route("/zones", get(zones))
 }
 
-pub(crate) fn routes_of(reporter: &'static StatusReporter) -> Router {
+pub(crate) fn routes_of(reporter: &'static StatusReporter, kind_of: KindOf) -> Router {
     routes(
         move || reporter.is_ready() && reporter.host.cluster.do_all_shards_serve(),
-        move || reporter.metrics.render(reporter.status()),
+        move || reporter.metrics.render(reporter.status(), kind_of),
+        move || super::zones::render(reporter.host),
     )
 }
 

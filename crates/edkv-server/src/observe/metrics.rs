@@ -3,10 +3,12 @@
 //! Most values are state that a replica keeps anyway, read from its [`ReplicaStatus`] at each scrape. Commands are counted
 //! by each thread apart ([`Traffic`]). The rest are counted once for each flush, packet or sync.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use edkv_wire::standby::Role;
 use edkv_wire::status::{CertificateStatus, NodeStatus, RepairStatus, ReplicaStatus, Timings};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
@@ -16,6 +18,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 use super::clients::Clients;
+use super::latency::{Awaited, Latencies};
 use super::monitors::Monitors;
 use super::samples::Samples;
 use super::slowlog::SlowLog;
@@ -27,7 +30,10 @@ const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.
 /// A metric's name, type and help text, and how to read its value.
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
-const OF_THE_NODE: [Metric<NodeStatus>; 26] = [
+const OF_THE_NODE: [Metric<NodeStatus>; 29] = [
+    ("archive_age_seconds", GAUGE, "On the meta group's leader, the age of the archive's newest moment", |node| {
+        node.archive.as_ref().map_or(0.0, |it| it.age_ms as f64 / 1e3)
+    }),
     ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
     ("cluster_version", GAUGE, "The cluster version in force", |node| {
         node.cluster_version.unwrap_or_default().0.into()
@@ -60,6 +66,8 @@ const OF_THE_NODE: [Metric<NodeStatus>; 26] = [
         sum_repairs(node, |it| it.replicas_left)
     }),
     ("repair_blocked_nodes", GAUGE, "Nodes whose repair waits", |node| sum_repairs(node, |it| it.is_blocked.into())),
+    ("returned_user_lists", GAUGE, "Unacknowledged lists of users", |node| node.returned_user_lists as f64),
+    ("spells_aside", COUNTER, "Times that the node has stepped aside", |node| node.spells_aside as f64),
 ];
 
 fn sum_repairs(node: &NodeStatus, figure: fn(&RepairStatus) -> u64) -> f64 {
@@ -71,12 +79,22 @@ const OF_EACH_CERTIFICATE: [Metric<CertificateStatus>; 2] = [
     ("certificate_reload_failed", GAUGE, "1 if new TLS files are unusable", |it| it.reload_problem.is_some().into()),
 ];
 
-const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 17] = [
+const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 19] = [
     ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),
     ("shard_away_from_home", GAUGE, "1 if the leader is not at home", |it| it.is_away_from_home().into()),
     ("shard_verified", GAUGE, "1 if this replica counts towards a majority", |it| it.verified.into()),
     ("shard_data_loss_suspected", GAUGE, "1 if the shard stopped after losing disks", |it| {
         it.suspects_data_loss.into()
+    }),
+    ("shard_role", GAUGE, "0 in a primary, 1 in a standby, and 2 if the shard is stopped", |it| {
+        match Role::under(it.role_order) {
+            Role::Primary => 0.0,
+            Role::Following(_) => 1.0,
+            Role::Stopped | Role::Ended => 2.0,
+        }
+    }),
+    ("shard_standby_lag_seconds", GAUGE, "On a standby's leader, how far the shard is behind its source", |it| {
+        it.copy.as_ref().map_or(0.0, |copy| copy.lag_ms as f64 / 1e3)
     }),
     ("shard_epoch", GAUGE, "The latest epoch that this replica knows", |it| it.epoch as f64),
     ("shard_keys", GAUGE, "The keys in this replica", |it| it.keys as f64),
@@ -126,7 +144,11 @@ struct ClientFigures {
     rejected: u64,
     slow: u64,
     counts: Counts,
+    kind_of: KindOf,
 }
+
+/// The label `kind` of a command's latency.
+pub(crate) type KindOf = fn(&str, Awaited) -> &'static str;
 
 /// The metrics that are counted as events happen.
 #[derive(Default)]
@@ -134,7 +156,10 @@ pub(crate) struct Metrics {
     pub(crate) flushes: Latency,
     pub(crate) syncs: Latency,
     pub(crate) losses_reported: Counter,
+    pub(crate) calls_without_slots: Counter,
     pub(crate) peer_packets: Counter,
+    pub(crate) peer_strands_opened: Counter,
+    pub(crate) peer_retransmissions: Counter,
     pub(crate) elections: Counter,
     pub(crate) log_bytes: AtomicU64,
     pub(crate) checkpoint_bytes: AtomicU64,
@@ -172,14 +197,29 @@ impl Latency {
 
 impl Metrics {
     /// Renders these counters and the values in `status`, in the OpenMetrics format.
-    pub(crate) fn render(&self, status: NodeStatus) -> String {
+    pub(crate) fn render(&self, status: NodeStatus, kind_of: KindOf) -> String {
         let mut registry = Registry::with_prefix("edkv");
         registry.register("flush_seconds", "How long flushes of the log take", self.flushes.histogram.clone());
         registry.register("sync_wait_seconds", "How long syncs wait for their result", self.syncs.histogram.clone());
         registry.register("losses_reported", "LOST replies sent", self.losses_reported.clone());
+        registry.register(
+            "calls_without_slots",
+            "Scans and feeds that named no slots",
+            self.calls_without_slots.clone(),
+        );
         registry.register("peer_packets", "Batches of messages written to peers", self.peer_packets.clone());
+        registry.register(
+            "peer_extra_connections",
+            "Connections opened to a peer because those before could not keep up",
+            self.peer_strands_opened.clone(),
+        );
+        registry.register(
+            "peer_retransmissions",
+            "Packets that TCP sent to peers again",
+            self.peer_retransmissions.clone(),
+        );
         registry.register("elections", "Terms won on this node, by handover too", self.elections.clone());
-        registry.register_collector(Box::new(self.client_figures()));
+        registry.register_collector(Box::new(self.client_figures(kind_of)));
         registry.register_collector(Box::new(StatusCollector(status)));
 
         let mut text = String::new();
@@ -187,11 +227,27 @@ impl Metrics {
         text
     }
 
-    fn client_figures(&self) -> ClientFigures {
+    fn client_figures(&self, kind_of: KindOf) -> ClientFigures {
         let (clients, mut counts) = (&self.clients, self.traffic.totals());
         USUAL_ERRORS.into_iter().for_each(|kind| counts.count_errors(kind, 0));
         let (received, rejected) = (clients.received.load(Relaxed), clients.rejected.load(Relaxed));
-        ClientFigures { open: clients.count(), received, rejected, slow: self.slowlog.total(), counts }
+        ClientFigures { open: clients.count(), received, rejected, slow: self.slowlog.total(), counts, kind_of }
+    }
+}
+
+impl ClientFigures {
+    fn encode_latencies(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        // The plainest put is reported from 0, as the usual errors are.
+        let mut series = BTreeMap::from([(("set", (self.kind_of)("set", Awaited::Nothing)), Latencies::default())]);
+        for (command, awaited, latencies) in self.counts.all_latencies().filter(|it| it.2.count() > 0) {
+            series.entry((command, (self.kind_of)(command, awaited))).or_default().add(latencies);
+        }
+        let help = "The time from a request's arrival until its reply could leave.";
+        let mut metric = encoder.encode_descriptor("command_latency_seconds", help, None, MetricType::Histogram)?;
+        series.into_iter().try_for_each(|((command, kind), it)| {
+            let labels = [("command", command), ("kind", kind)];
+            metric.encode_family(&labels)?.encode_histogram::<NoLabelSet>(it.seconds(), it.count(), &it.buckets(), None)
+        })
     }
 }
 
@@ -205,6 +261,7 @@ impl Collector for ClientFigures {
                 self.counts.commands.iter().map(|(name, it)| (vec![("command", (*name).to_owned())], read(it)));
             encode(&mut encoder, (name, kind, help), samples)?;
         }
+        self.encode_latencies(&mut encoder)?;
         let errors =
             self.counts.errors_without_values().into_iter().map(|(kind, count)| (vec![("error", kind)], count as f64));
         encode(&mut encoder, ("errors", COUNTER, "Error replies, by their first word"), errors)
@@ -224,6 +281,11 @@ impl Collector for StatusCollector {
             let samples = node.certificates.iter().map(|it| (vec![("port", it.port.clone())], read(it)));
             encode(&mut encoder, (name, kind, help), samples)?;
         }
+        let aside = [match &node.aside_for {
+            Some(cause) => (vec![("cause", cause.clone())], 1.0),
+            None => (Vec::new(), 0.0),
+        }];
+        encode(&mut encoder, ("aside", GAUGE, "1 while the node is sick, and has stepped aside"), aside)?;
         let shard = |replica: &ReplicaStatus| ("shard", replica.shard.to_string());
         for (name, kind, help, read) in OF_EACH_REPLICA {
             encode(&mut encoder, (name, kind, help), node.replicas.iter().map(|it| (vec![shard(it)], read(it))))?;

@@ -67,6 +67,11 @@ impl StatusReporter {
         })
     }
 
+    fn sickness(&self) -> Option<String> {
+        let symptom = self.host.replicas.leases.vitals().aside_for()?;
+        Some(format!("{symptom}, so the node has stepped aside; its shards return by themselves once that has passed"))
+    }
+
     fn successor_problem(&self) -> Option<String> {
         let successor = self.host.cluster.desk.successor(&self.host.cluster.placement())?;
         let (node, id) = (successor.node, successor.charter.latest_id);
@@ -95,8 +100,9 @@ impl StatusReporter {
         NodeStatus {
             cluster: self.host.cluster.name.clone(),
             cluster_id: Some(placement.first_id().to_string()),
-            cluster_ids: placement.ids.iter().map(ToString::to_string).collect(),
+            cluster_ids: placement.all_ids().iter().map(ToString::to_string).collect(),
             users_version: self.host.cluster.enforced_users.load(Ordering::SeqCst),
+            returned_user_lists: self.host.cluster.desk.returned_user_lists() as u64,
             founding_id: Some(placement.cluster_id.to_string()),
             problems: self
                 .host
@@ -106,13 +112,20 @@ impl StatusReporter {
                 .into_iter()
                 .chain(self.certificate_problems())
                 .chain(self.link_problem())
+                .chain(self.sickness())
                 .chain(self.address_problem())
                 .chain(self.client_problem())
+                .chain(self.users_problem())
+                .chain(self.host.cluster.source_problem.lock().clone())
+                .chain(self.host.cluster.archiving.problem.lock().clone())
+                .chain(self.memory.limit_problem())
                 .collect(),
             certificates: self.certificates().collect(),
             repairs: repair_status(&self.host),
+            archive: self.host.cluster.archiving.status(placement.settings.archive.every),
             node: self.host.cluster.me.id.clone(),
-            release: env!("CARGO_PKG_VERSION").to_owned(),
+            release: crate::release::RELEASE.to_owned(),
+            commit: Some(crate::release::commit().to_owned()),
             versions: Versions::of_build(),
             // The replicas follow a new placement a moment later.
             cluster_version: self
@@ -125,6 +138,8 @@ impl StatusReporter {
             zone: self.host.cluster.me.zone.clone(),
             ready: self.is_ready(),
             draining: placement.node(self.host.cluster.me.number).is_some_and(|me| me.state != NodeState::Active),
+            aside_for: self.host.replicas.leases.vitals().aside_for().map(|it| it.name().to_owned()),
+            spells_aside: self.host.replicas.leases.vitals().spells(),
             memory_bytes: self.memory.key_bytes(),
             max_memory_bytes: self.memory.limit(),
             memory: self.memory.status(),
@@ -136,14 +151,26 @@ impl StatusReporter {
             disk: self.disk.status(),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
+            calls_without_slots: self.metrics.calls_without_slots.get(),
             meta_group: self.host.replicas.with_shard(META_GROUP, describe),
             placement_version: placement.version,
             // This is read before the replicas are.
+            id_for_clients: self.host.cluster.id_for_clients.lock().map(|id| id.to_string()),
             version_in_force: Some(self.host.cluster.desk.version_in_force()),
             unconfirmed_version: edkv_core::rebalance::unconfirmed_version(&self.host),
             copies: placement.copies(),
             replicas: self.host.replicas.each_shard(describe).collect(),
         }
+    }
+
+    fn users_problem(&self) -> Option<String> {
+        (self.host.cluster.desk.returned_user_lists() > 0).then(|| {
+            format!(
+                "the node knew other users than a recovery went on with, so a revocation may have been undone; see \
+                 `edkv node returned-users {}`",
+                self.host.cluster.me.id
+            )
+        })
     }
 
     fn client_problem(&self) -> Option<String> {

@@ -9,6 +9,8 @@ use ed_raft::Time;
 use edkv_store::Lookups;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::latency::{Awaited, Latencies};
+
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 /// The first words of edkv's own errors.
 const OWN_ERRORS: &str = "ASK BUSYGROUP BUSYKEY CLUSTERDOWN CROSSSLOT DISKFULL ERR EXECABORT INVALIDOBJ LOADING LOST MOVED \
@@ -30,6 +32,8 @@ pub(crate) struct ThreadCounts(Mutex<Counts>);
 pub(crate) struct Counts {
     /// Bounded by the table of commands.
     pub(crate) commands: Vec<(&'static str, CommandCounts)>,
+    /// For each of `commands`, by what was [`Awaited`]. Apart from those, so that the search for a command stays short.
+    latencies: Vec<[Latencies; 3]>,
     /// Error replies, by their first word. A script may have made that word from a value.
     pub(crate) errors: BTreeMap<String, u64>,
     pub(crate) lookups: Lookups,
@@ -66,7 +70,9 @@ impl Traffic {
     pub(crate) fn totals(&self) -> Counts {
         let mut totals = Counts::default();
         self.threads.lock().iter().for_each(|(_, counts)| totals.add(&counts.lock()));
-        totals.commands.sort_unstable_by_key(|&(name, _)| name);
+        let mut rows = Vec::from_iter(totals.commands.drain(..).zip(totals.latencies.drain(..)));
+        rows.sort_unstable_by_key(|&((name, _), _)| name);
+        (totals.commands, totals.latencies) = rows.into_iter().unzip();
         totals
     }
 
@@ -89,22 +95,45 @@ impl ThreadCounts {
 impl Counts {
     /// `name` must come from the table of commands, because names are compared by address.
     #[inline]
+    fn place_of(&mut self, name: &'static str) -> usize {
+        let place = self.commands.iter().position(|&(known, _)| std::ptr::eq(known, name));
+        place.unwrap_or_else(|| self.add_command(name))
+    }
+
+    #[cold]
+    fn add_command(&mut self, name: &'static str) -> usize {
+        self.commands.push((name, CommandCounts::default()));
+        self.latencies.push(Default::default());
+        self.commands.len() - 1
+    }
+
     pub(crate) fn command(&mut self, name: &'static str) -> &mut CommandCounts {
-        let place = self.commands.iter().position(|&(known, _)| std::ptr::eq(known, name)).unwrap_or_else(|| {
-            self.commands.push((name, CommandCounts::default()));
-            self.commands.len() - 1
-        });
+        let place = self.place_of(name);
         &mut self.commands[place].1
     }
 
+    pub(crate) fn latencies(&mut self, name: &'static str, awaited: Awaited) -> &mut Latencies {
+        let place = self.place_of(name);
+        &mut self.latencies[place][awaited as usize]
+    }
+
+    pub(super) fn all_latencies(&self) -> impl Iterator<Item = (&'static str, Awaited, &Latencies)> {
+        self.commands.iter().zip(&self.latencies).flat_map(|(&(name, _), latencies)| {
+            Awaited::ALL.into_iter().zip(latencies).map(move |(awaited, latencies)| (name, awaited, latencies))
+        })
+    }
+
+    /// Counts `calls` that ran for `nanos` together. Returns the histogram for those that have been answered.
     #[inline]
-    pub(crate) fn count_calls(&mut self, name: &'static str, calls: u64, nanos: u64, now: Time) {
-        let command = self.command(name);
+    pub(crate) fn count_calls(&mut self, name: &'static str, calls: u64, nanos: u64, now: Time) -> &mut Latencies {
+        let place = self.place_of(name);
+        let command = &mut self.commands[place].1;
         command.calls += calls;
         command.nanos += nanos;
         let second = now.0 / NANOS_PER_SECOND;
         let recent = &mut self.recent_calls[second as usize % 2];
         *recent = (second, calls + if recent.0 == second { recent.1 } else { 0 });
+        &mut self.latencies[place][Awaited::Nothing as usize]
     }
 
     /// The calls in this second so far, or those in the last second if they were more.
@@ -144,6 +173,7 @@ impl Counts {
     fn add(&mut self, other: &Self) {
         let Self {
             commands,
+            latencies: _,
             errors,
             lookups,
             input_bytes,
@@ -159,6 +189,7 @@ impl Counts {
             total.rejected += rejected;
             total.failed += failed;
         }
+        other.all_latencies().for_each(|(name, awaited, latencies)| self.latencies(name, awaited).add(latencies));
         errors.iter().for_each(|(kind, &count)| self.count_errors(kind, count));
         self.lookups += *lookups;
         self.input_bytes += input_bytes;
@@ -175,7 +206,7 @@ mod tests {
     #[test]
     fn the_rate_is_that_of_the_last_whole_second_on_all_threads() {
         let (traffic, at) = (Traffic::default(), |tenths: u64| Time(tenths * NANOS_PER_SECOND / 10));
-        let count = |calls, tenths| traffic.for_this_thread().lock().count_calls("get", calls, 0, at(tenths));
+        let count = |calls, tenths| _ = traffic.for_this_thread().lock().count_calls("get", calls, 0, at(tenths));
         [(1, 31), (2, 51), (4, 59), (8, 60)].into_iter().for_each(|(calls, tenths)| count(calls, tenths));
         std::thread::scope(|scope| drop(scope.spawn(|| count(16, 55))));
         assert_eq!([65, 75, 85].map(|tenths| traffic.calls_per_second(at(tenths))), [22, 8, 0]);

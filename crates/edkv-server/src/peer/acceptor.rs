@@ -9,9 +9,9 @@ use std::sync::Arc;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
-use super::handshake::{self, BACKUP_POINTS, CONTROL_THREAD, Caller, FORWARDING, IMPORTS, MESSAGES, USERS};
+use super::handshake::{self, ARCHIVE, BACKUP_POINTS, CONTROL_THREAD, Caller, FORWARDING, IMPORTS, MESSAGES, USERS};
 use super::placement_query::MemberQueries;
-use super::{backup_points, forwarding, imports, users};
+use super::{archive, backup_points, forwarding, old_imports, users};
 use crate::net::accept::accept_each;
 use crate::net::limiter::Place;
 use crate::net::security::Port;
@@ -52,10 +52,9 @@ pub(crate) async fn accept_peers(
                 Ok(Some((stream, Caller { worker: BACKUP_POINTS, .. }))) => {
                     drop(backup_points::answer_all(host, stream).await)
                 }
+                Ok(Some((stream, Caller { worker: ARCHIVE, .. }))) => drop(archive::answer(host.cluster, stream).await),
                 Ok(Some((stream, Caller { worker: USERS, .. }))) => drop(users::answer_call(host, stream).await),
-                Ok(Some((stream, Caller { worker: IMPORTS, .. }))) => {
-                    drop(imports::answer_call(host.cluster, stream).await)
-                }
+                Ok(Some((stream, Caller { worker: IMPORTS, .. }))) => drop(old_imports::answer_call(stream).await),
                 Ok(Some((stream, Caller { worker: FORWARDING, .. }))) => {
                     forwarding::answer(stream, admit_forwarded).await
                 }

@@ -21,8 +21,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::dial;
+use super::lines::send;
 use super::placement_query::{MemberQueries, PlacementQuery};
-use super::preamble::send;
 use crate::state::LocalHost;
 
 /// How long one round of announcements lasts.

@@ -20,7 +20,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{BACKUP_POINTS, dial_once};
-use super::preamble::{HANDSHAKE_TIMEOUT, send};
+use super::lines::send;
+use super::preamble::HANDSHAKE_TIMEOUT;
 use crate::clock;
 use crate::state::LocalHost;
 use crate::threads::{self, Slice};

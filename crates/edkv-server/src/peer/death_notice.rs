@@ -10,17 +10,18 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_core::Frame;
 use edkv_core::replica::{PeerMessage, Shard};
-use rustix::process::{PTracer, Pid, set_ptracer};
+use rustix::process::{PTracer, set_ptracer};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 
+use super::child_slot::ChildSlot;
 use super::frozen::FreezeOrder;
 use super::handshake::details;
 use crate::state::LocalHost;
@@ -84,7 +85,7 @@ impl DeathNotice {
 pub(crate) struct Watchdog;
 
 /// Any thread may have to stop it.
-static WATCHDOG: parking_lot::Mutex<Option<Child>> = parking_lot::Mutex::new(None);
+static WATCHDOG: ChildSlot = ChildSlot::new();
 
 impl Watchdog {
     /// Starts the watchdog, and a task that keeps the watchdog's copy of the death notice up to date. The node listens
@@ -94,20 +95,16 @@ impl Watchdog {
             |error| tracing::warn!("no watchdog, so after a crash here, failover would wait for the lease: {error}");
         // A process group of its own keeps the watchdog from getting signals sent to the node's group.
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
-        let Ok(mut child) = command.spawn().map_err(warn) else { return };
-        tracing::info!(pid = child.id(), "started a watchdog");
+        let Ok(Some((pid, pipe))) = WATCHDOG.start(|| command.spawn()).map_err(warn) else { return };
+        tracing::info!(pid = pid.as_raw_pid(), "started a watchdog");
         // Under Yama, a child needs this leave to borrow its parent's sockets. Without Yama, the call fails.
-        _ = set_ptracer(PTracer::ProcessID(Pid::from_child(&child)));
-        let pipe = child.stdin.take().expect("stdin is piped");
-        *WATCHDOG.lock() = Some(child);
+        _ = set_ptracer(PTracer::ProcessID(pid));
         tokio::spawn(async move { update_for_ever(host, &for_clients, pipe.into()).await.map_err(warn) });
     }
 
     /// Kills the watchdog, if there is one. A graceful shutdown has already released every lease.
     pub(crate) fn stop() {
-        if let Some(mut child) = WATCHDOG.lock().take() {
-            drop(child.kill().and_then(|()| child.wait()));
-        }
+        WATCHDOG.stop();
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::handshake::dial_once;
-use super::preamble::send;
+use super::lines::send;
 use crate::clock;
 use crate::state::{Cluster, LocalHost, Post};
 
@@ -34,6 +34,7 @@ pub(crate) async fn run_errands(host: LocalHost) {
         _ = queue.send(letter);
     };
     let mut taker = CensusTaker::default();
+    let (mut placements, mut leaders) = (host.cluster.placements(), host.cluster.leader_changes.subscribe());
     loop {
         for post in errands.take_letters() {
             let (to, letter) = match post {
@@ -69,9 +70,16 @@ pub(crate) async fn run_errands(host: LocalHost) {
         // A stream of syncs keeps this task ready, and the letters must go out meanwhile.
         tokio::task::yield_now().await;
         let now = clock::now().time;
+        let news = async {
+            tokio::select! {
+                () = errands.changed.notified() => {}
+                _ = placements.changed() => {}
+                _ = leaders.changed() => {}
+            }
+        };
         match errands.expire(now).unwrap_or(Time::NEVER).min(poll_at) {
-            Time::NEVER => errands.changed.notified().await,
-            next => _ = timeout(next - now, errands.changed.notified()).await,
+            Time::NEVER => news.await,
+            next => _ = timeout(next - now, news).await,
         }
     }
 }

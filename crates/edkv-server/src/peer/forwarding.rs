@@ -18,7 +18,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{FORWARDING, dial_once};
-use super::preamble::{HANDSHAKE_TIMEOUT, read_line, send};
+use super::lines::{read_line, send};
+use super::preamble::HANDSHAKE_TIMEOUT;
 use crate::net::descriptors::max_forwarding;
 use crate::state::Cluster;
 

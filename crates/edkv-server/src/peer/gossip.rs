@@ -20,8 +20,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::handshake::{dial, dial_once};
+use super::lines::send;
 use super::liveness::{self, Connected, SILENT_AFTER};
-use super::preamble::send;
 use crate::clock;
 use crate::state::LocalHost;
 

@@ -9,7 +9,7 @@
 //! ```
 //!
 //! The [testimony](edkv_core::witnesses) and the [clocks](edkv_core::lost_time) are in JSON. A node that either accuses
-//! sends nothing more. The clocks are left out unless both ends use [checksums](super::line_check).
+//! sends nothing more. The last two lines have [checksums](super::line_check). A watchdog gets only [`NOTICE_WELCOME`].
 //!
 //! An unknown dialler may have been added while the listener was down, so the listener first
 //! [queries](super::placement_query) the members that it knows. It never takes the dialler's own word, since anybody
@@ -23,7 +23,7 @@ use std::time::Duration;
 use ed_raft::{NodeId, Time};
 use edkv_cluster::{ClusterId, Node};
 use edkv_core::bootstrap::{Admission, admit};
-use edkv_core::lost_time::compare_every;
+use edkv_core::lost_time::{FIRST_COMPARISON, WATCH_EVERY, compare_every};
 use edkv_core::witnesses::Witnesses;
 use edkv_log::Sighting;
 use edkv_secure::Stream;
@@ -33,15 +33,17 @@ use tokio::time::{sleep, timeout};
 use super::charters::{heed_charter, show_charter};
 use super::introduction::{hear_introduction, introduce_to};
 use super::line_check::LineCheck;
+use super::lines::{read_line, refusal};
 use super::placement_query::{MemberQueries, OF_OTHER_CLUSTER, answer_query, refuse_foreign};
-use super::preamble::{
-    Answered, HANDSHAKE_TIMEOUT, Preamble, accept, call, check_not_left_behind, check_versions, read_line, refusal,
-};
+use super::preamble::{Answered, HANDSHAKE_TIMEOUT, Preamble, accept, call, check_not_left_behind, check_versions};
 use crate::clock;
 use crate::state::Cluster;
 
 /// A node that gets this refusal shuts down, if the version that follows is later than its own.
 const REMOVED: &str = "the caller has been removed from the cluster, by placement ";
+/// The answer to a member whose first line promises no checksums. No build takes it for a welcome, so only a watchdog's frames
+/// follow. The words are for the log of a node that is too old.
+const NOTICE_WELCOME: &str = "welcome only to a death notice; a node older than 0.1.0 must be upgraded to 0.1.0 first";
 /// The end of the refusal of a caller that the placement does not list.
 const UNKNOWN: &str = "this cluster has no such node";
 /// A refusal's testimony stands between these.
@@ -62,10 +64,12 @@ pub(super) const MESSAGES: usize = 250;
 pub(super) const USERS: usize = 251;
 /// Likewise, for [a client's commands](super::forwarding).
 pub(super) const FORWARDING: usize = 249;
-/// Likewise, for [the record of an import](super::imports).
+/// Likewise, for [the question of an earlier release](super::old_imports).
 pub(super) const IMPORTS: usize = 248;
+/// Likewise, for [a request to a keeper of the archive](super::archive).
+pub(super) const ARCHIVE: usize = 245;
 /// These are sent as words, so that an earlier build refuses them.
-const WORDS: [(usize, &str); 2] = [(FORWARDING, "forwarding"), (IMPORTS, "imports")];
+const WORDS: [(usize, &str); 3] = [(ARCHIVE, "archive"), (FORWARDING, "forwarding"), (IMPORTS, "imports")];
 
 /// The dialler of an accepted connection.
 #[derive(Clone, Copy, Debug)]
@@ -157,20 +161,18 @@ async fn dial_address(cluster: &Cluster, address: &str, peer: &Node, worker: usi
         drop(introduce_to(cluster, peer.number, &mut stream, lines).await);
     }
     let (version, shown, testimony) =
-        parse_welcome(&answer, lines).ok_or_else(|| refusal(format!("it answered {answer:?}")))?;
+        parse_welcome(&answer).ok_or_else(|| refusal(format!("it answered {answer:?}")))?;
     let peer = NodeId(peer.number);
     stop_unless(cluster, cluster.witnesses.hear(peer, &testimony))?;
-    if let Some(shown) = shown {
-        hear_clock(cluster, peer, shown, began)?;
-        lines.send(&mut stream, &show_clock(cluster, peer)?).await?;
-    }
+    hear_clock(cluster, peer, shown, began)?;
+    lines.send(&mut stream, &show_clock(cluster, peer)?).await?;
     Ok((stream, version))
 }
 
-fn parse_welcome(answer: &str, lines: LineCheck) -> Option<(u64, Option<&str>, Vec<Sighting>)> {
+fn parse_welcome(answer: &str) -> Option<(u64, &str, Vec<Sighting>)> {
     let (version, rest) = answer.strip_prefix("welcome ")?.split_once(' ')?;
-    let (shown, testimony) = if lines.is_on() { rest.split_once(' ').unzip() } else { (None, Some(rest)) };
-    Some((version.parse().ok()?, shown, serde_json::from_str(testimony?).ok()?))
+    let (shown, testimony) = rest.split_once(' ')?;
+    Some((version.parse().ok()?, shown, serde_json::from_str(testimony).ok()?))
 }
 
 fn show_clock(cluster: &Cluster, peer: NodeId) -> io::Result<String> {
@@ -193,13 +195,22 @@ fn stop_unless(cluster: &Cluster, is_current: bool) -> io::Result<()> {
     Ok(())
 }
 
+/// Reads the boot clock often, so that a jump of it accuses no peer.
+pub(crate) async fn watch_own_clock(cluster: &'static Cluster) {
+    loop {
+        cluster.peer_clocks.watch(clock::unslewed_boot_time());
+        sleep(WATCH_EVERY).await;
+    }
+}
+
 /// Repeats the handshake with each witness now and then, so that their last exchange of clocks is recent.
 pub(crate) async fn compare_clocks_for_ever(cluster: &'static Cluster) {
+    sleep(FIRST_COMPARISON).await;
     loop {
-        sleep(compare_every(Witnesses::of(&cluster.placement(), cluster.id()).len())).await;
         for peer in Witnesses::of(&cluster.placement(), cluster.id()) {
             tokio::spawn(timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, peer, USERS)));
         }
+        sleep(compare_every(Witnesses::of(&cluster.placement(), cluster.id()).len())).await;
     }
 }
 
@@ -215,7 +226,7 @@ pub(super) async fn answer(
     queries: &MemberQueries,
     tcp: TcpStream,
 ) -> io::Result<Option<(Stream, Caller)>> {
-    let Preamble { mut stream, from, is_to_any, versions, details, lines } =
+    let Preamble { mut stream, from, is_to_any, is_checked, versions, details, lines } =
         timeout(HANDSHAKE_TIMEOUT, accept(cluster, tcp)).await??;
     if is_to_any {
         return answer_query(cluster, &mut stream, lines, &from, versions, &details).await.map(|()| None);
@@ -238,7 +249,10 @@ pub(super) async fn answer(
     let why = match admission() {
         Admission::Member => {
             check_versions(cluster, &mut stream, lines, versions).await?;
-            welcome(cluster, &mut stream, lines, NodeId(number)).await?;
+            match is_checked {
+                true => welcome(cluster, &mut stream, lines, NodeId(number)).await?,
+                false => lines.send(&mut stream, NOTICE_WELCOME).await?,
+            }
             return Ok(Some((stream, Caller { node: NodeId(number), worker })));
         }
         Admission::OtherCluster => {
@@ -266,9 +280,6 @@ fn testify_to_outsider(cluster: &Cluster, caller: NodeId) -> io::Result<String> 
 async fn welcome(cluster: &Cluster, stream: &mut Stream, lines: LineCheck, caller: NodeId) -> io::Result<()> {
     let (version, testimony) =
         (cluster.placement().version, serde_json::to_string(&cluster.witnesses.testimony(caller))?);
-    if !lines.is_on() {
-        return lines.send(stream, &format!("welcome {version} {testimony}")).await;
-    }
     let began = clock::unslewed_boot_time();
     lines.send(stream, &format!("welcome {version} {} {testimony}", show_clock(cluster, caller)?)).await?;
     let shown = timeout(HANDSHAKE_TIMEOUT, read_line(stream)).await??;

@@ -16,7 +16,7 @@ use std::io;
 use edkv_secure::Stream;
 
 use super::line_check::LineCheck;
-use super::preamble::{read_line, read_long_line};
+use super::lines::{read_line, read_long_line};
 use crate::state::Cluster;
 
 const GO_ON: &str = "go on";

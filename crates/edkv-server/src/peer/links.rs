@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use ed_raft::{Body, Message, NodeId, Time};
 use edkv_cluster::Placement;
+use edkv_core::bundle::Bundling;
 use edkv_core::flow::Pacer;
 use edkv_core::leases::LeaseMessage;
 use edkv_core::replica::PeerMessage;
@@ -25,9 +26,9 @@ use edkv_core::{Frame, Packet};
 use edkv_log::Pieces;
 use edkv_secure::Stream;
 use edkv_wire::META_GROUP;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 
+use super::bundle::{Outflow, SharedStream};
 use super::challenges::Copies;
 use super::handshake::{CONTROL_THREAD, dial};
 use super::liveness::{self, Connected, SILENT_AFTER};
@@ -41,6 +42,8 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// A link that has begun no packet and had no answer for this long queues at most `KEPT_BYTES`.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 const KEPT_BYTES: usize = 512 << 10;
+/// A path that drops large packets passes a few small frames on each new connection, which show no progress.
+const OPENING_BYTES: u64 = 8 << 10;
 /// How often the links are compared with the placement, and the idle ones are pinged.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A link is reported as broken once this many reviews in a row have found it silent and its peer alive. That leaves
@@ -83,6 +86,8 @@ struct Link {
     confirmed: Notify,
     /// When the peer last answered, or else when the link was made.
     answered_at: Cell<Time>,
+    /// When the peer last confirmed new bytes, beyond the first [`OPENING_BYTES`] of a connection.
+    carried_at: Cell<Time>,
     /// How many reviews in a row have found the link silent and its peer alive.
     failed_reviews: Cell<u32>,
     /// Used on the connection for heartbeats.
@@ -138,6 +143,11 @@ impl Links {
         if queued.len() < KEPT_BYTES || !link.is_stuck(clock::now().time) {
             queued.push(&Frame::Lease(message));
         }
+    }
+
+    /// When this thread's connection for the entries of `shard` last carried bytes to `peer`.
+    pub(crate) fn carried_at(&self, peer: NodeId, shard: u32) -> Time {
+        self.links.get(&(peer, self.lane_of(shard))).map_or(Time::ZERO, |link| link.carried_at.get())
     }
 
     pub(crate) fn send_queued(&self) {
@@ -206,7 +216,7 @@ impl Links {
 }
 
 impl Link {
-    async fn run(self: Rc<Self>, cluster: &Cluster, metrics: &Metrics, peer: NodeId, worker: usize) {
+    async fn run(self: Rc<Self>, cluster: &'static Cluster, metrics: &'static Metrics, peer: NodeId, worker: usize) {
         let sending = async {
             let mut replacement = None;
             loop {
@@ -231,15 +241,23 @@ impl Link {
     /// Sends on `stream` until it fails, or has stalled and been replaced.
     async fn serve(
         &self,
-        ends: (&Cluster, NodeId, usize),
-        metrics: &Metrics,
-        mut stream: Stream,
+        ends: (&'static Cluster, NodeId, usize),
+        metrics: &'static Metrics,
+        stream: Stream,
     ) -> io::Result<Connected> {
-        self.send_frame(&mut stream, &Frame::Ping).await?;
-        let (answers, writer) = tokio::io::split(stream);
+        if ends.2 != CONTROL_THREAD {
+            liveness::trust_only_answers(&stream);
+        }
+        let answers = SharedStream::from(stream);
+        let mut writer = Outflow::new(ends, metrics, answers.clone());
+        self.send_frame(&mut writer, &Frame::Ping).await?;
+        let carried = Cell::new(OPENING_BYTES);
         let answered = |read| {
             let (now, lease) = (clock::now().time, ends.0.settings().timing.lease);
             self.answered_at.set(now);
+            if carried.replace(carried.get().max(read)) < read {
+                self.carried_at.set(now);
+            }
             self.pacer.borrow_mut().iter_mut().for_each(|pacer| pacer.note_confirmed(now, read, lease));
             self.confirmed.notify_one();
         };
@@ -270,22 +288,22 @@ impl Link {
         }
     }
 
-    async fn send_frame(&self, stream: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {
+    async fn send_frame(&self, stream: &mut Outflow, frame: &Frame) -> io::Result<()> {
         let mut pieces = Pieces::default();
         frame.encode(pieces.copied());
         self.send_paced(stream, &pieces).await
     }
 
-    async fn send_paced(&self, stream: &mut (impl AsyncWrite + Unpin), bytes: &Pieces) -> io::Result<()> {
+    async fn send_paced(&self, stream: &mut Outflow, bytes: &Pieces) -> io::Result<()> {
         let (mut parts, mut left) = (bytes.iter().peekable(), bytes.len() as u64);
         while left > 0 {
             let room = self.pacer.borrow().as_ref().map_or(u64::MAX, Pacer::room).min(left);
             if room == 0 {
-                self.confirmed.notified().await;
+                stream.tend_until(self.confirmed.notified()).await?;
                 continue;
             }
             self.pacer.borrow_mut().iter_mut().for_each(|pacer| pacer.note_sent(clock::now().time, room));
-            send_all(stream, &mut take_first(&mut parts, room as usize)).await?;
+            stream.send(&mut take_first(&mut parts, room as usize)).await?;
             left -= room;
         }
         Ok(())
@@ -295,7 +313,7 @@ impl Link {
         &self,
         (cluster, peer, worker): (&Cluster, NodeId, usize),
         metrics: &Metrics,
-        mut stream: impl AsyncWrite + Unpin,
+        mut stream: Outflow,
     ) -> io::Result<Infallible> {
         let (mut packet, mut reporter) = (Pieces::default(), Reporter::default());
         loop {
@@ -316,11 +334,15 @@ impl Link {
                 if let Some(is_paced) = change {
                     self.send_frame(&mut stream, &Frame::Paced(is_paced)).await?;
                 }
+                if let Some(bundle) = stream.review(self.taken_at.get(), packet.len()) {
+                    self.send_frame(&mut stream, &Frame::Bundling(Bundling::Begin(bundle))).await?;
+                    stream.begin(bundle);
+                }
                 self.send_paced(&mut stream, &packet).await?;
                 metrics.peer_packets.inc();
                 packet.clear();
             }
-            self.wakeup.notified().await;
+            stream.tend_until(self.wakeup.notified()).await?;
         }
     }
 }
@@ -336,32 +358,23 @@ fn take_first<'a>(parts: &mut Peekable<impl Iterator<Item = &'a [u8]>>, mut byte
     first
 }
 
-/// Writes all of `parts`, and flushes the TLS buffer.
-async fn send_all(stream: &mut (impl AsyncWrite + Unpin), mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
-    while !parts.is_empty() {
-        match stream.write_vectored(parts).await? {
-            0 => return Err(io::ErrorKind::WriteZero.into()),
-            written => IoSlice::advance_slices(&mut parts, written),
-        }
-    }
-    stream.flush().await
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::peer::bundle::send_all;
 
     #[tokio::test]
     async fn parts_arrive_whole_however_the_pacer_and_the_socket_divide_them() {
         let mut rng = fastrand::Rng::with_seed(1);
         let parts = Vec::from_iter((0..=u8::MAX).map(|byte| vec![byte; rng.usize(..9)]));
-        let (all, (mut writer, mut reader)) = (parts.concat(), tokio::io::duplex(7));
+        let (all, (writer, mut reader)) = (parts.concat(), tokio::io::duplex(7));
         let (mut parts, mut left, mut arrived) = (parts.iter().map(Vec::as_slice).peekable(), all.len(), Vec::new());
         let writing = async move {
+            let writer = RefCell::new(writer);
             while let Some(room) = rng.choice(1..left.min(30) + 1) {
                 let mut first = take_first(&mut parts, room);
                 assert_eq!(first.iter().map(|part| part.len()).sum::<usize>(), room);
-                send_all(&mut writer, &mut first).await.unwrap();
+                send_all(&writer, &mut first).await.unwrap();
                 left -= room;
             }
         };

@@ -20,8 +20,9 @@ use edkv_secure::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{sleep, timeout};
 
+use super::bundle::Inflow;
 use super::handshake::dial;
-use super::preamble::send;
+use super::lines::send;
 use crate::clock;
 use crate::net::buffer::ReadBuffer;
 use crate::state::Cluster;
@@ -53,9 +54,13 @@ impl Answers {
         self.confirmations.set_paced(is_paced);
     }
 
+    pub(super) fn note_unread(&mut self, bytes: usize) {
+        self.confirmations.note_unread(bytes as u64);
+    }
+
     /// Reads once, and answers the earlier reads when that is due. A failure to answer is left to the read, as a caller's
     /// last frames may still be unread.
-    pub(super) async fn read(&mut self, input: &mut ReadBuffer, stream: &mut Stream) -> io::Result<usize> {
+    pub(super) async fn read(&mut self, input: &mut ReadBuffer, stream: &mut Inflow) -> io::Result<usize> {
         loop {
             let due = Some(self.confirmations.due()).filter(|&due| self.is_pinged && due < Time::NEVER);
             let wait = due.map(|due| due - clock::now().time);
@@ -74,6 +79,12 @@ impl Answers {
             return Ok(read);
         }
     }
+}
+
+/// Keeps the kernel from ending a slow connection whose window stays closed, which would undo what an entry has sent. The
+/// peer's answers show whether it works.
+pub(super) fn trust_only_answers(stream: &Stream) {
+    _ = rustix::net::sockopt::set_tcp_user_timeout(stream.socket(), 0);
 }
 
 /// Asks the listener of a new connection to answer from now on.

@@ -2,7 +2,7 @@
 //! know, and gets an answer only if the placement names it.
 //!
 //! ```text
-//! dialler:  edkv-peer <versions> <cluster> <from> *
+//! dialler:  edkv-peer +<versions> <cluster> <from> *
 //!           <cluster id>
 //! listener: welcome <its id and its placement>            or            refused: <why>
 //! ```
@@ -20,7 +20,7 @@ use ed_raft::NodeId;
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch, later_placement};
 use edkv_core::rebalance::LeaderInfo;
-use edkv_core::recovery::{follow_refounding, take_returned_rules};
+use edkv_core::recovery::{follow_refounding, take_returned_keys};
 use edkv_secure::names::resolve;
 use edkv_secure::{PeerTls, Stream};
 use edkv_wire::{Unsupported, Versions};
@@ -30,7 +30,8 @@ use tokio::time::timeout;
 use super::charters::ask_for_charter;
 use super::handshake::note_call;
 use super::line_check::LineCheck;
-use super::preamble::{ANY, Answered, HANDSHAKE_TIMEOUT, call, check_not_left_behind, check_versions, refusal};
+use super::lines::refusal;
+use super::preamble::{ANY, Answered, HANDSHAKE_TIMEOUT, call, check_not_left_behind, check_versions};
 use crate::clock;
 use crate::state::{Cluster, LocalHost};
 
@@ -192,14 +193,14 @@ pub(crate) async fn follow_refoundings(host: LocalHost) {
     }
 }
 
-/// Asks a member of another cluster for its charter, and for the rules that it knows.
+/// Asks a member of another cluster for its charter, and for the durable keys that it knows.
 async fn meet_outsider(host: LocalHost, member: edkv_cluster::Node) {
     ask_for_charter(host.cluster, ed_raft::NodeId(member.number)).await;
     let Cluster { me, name, peer_tls, .. } = host.cluster;
     // The outsider may know no later id.
     let id = Some(host.cluster.placement().first_id());
     let query = PlacementQuery { node: &me.id, cluster: Some(name), id, tls: peer_tls.as_ref() };
-    take_returned_rules(&host, &query.ask_some([&member.peer], 1).await.answers);
+    take_returned_keys(&host, &query.ask_some([&member.peer], 1).await.answers);
 }
 
 /// The queries that this node makes when an unknown node dials it.

@@ -13,8 +13,8 @@
 //!
 //! `<versions>` is a range such as `1-2`: from the cluster version that the dialler knows of, to the newest that its
 //! build has. The listener compares that with its own range only after both ends are identified, because a refusal for
-//! that reason can stop the dialler. These lines, and that refusal, are the same in every release. The `+` is optional, and
-//! asks for [checksums](super::line_check).
+//! that reason can stop the dialler. These lines, and that refusal, are the same in every release. The `+` promises
+//! [checksums](super::line_check). Only a [watchdog](super::watchdog) leaves it out, since that takes no notice of the answer.
 
 use std::io;
 use std::time::Duration;
@@ -22,10 +22,10 @@ use std::time::Duration;
 use edkv_secure::names::{connect_to_any, resolve};
 use edkv_secure::{PeerTls, Stream};
 use edkv_wire::{Unsupported, Versions};
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use super::line_check::{ASKING, LineCheck};
+use super::line_check::LineCheck;
+use super::lines::{read_line, refusal, send};
 use crate::net::descriptors::leave_room;
 use crate::net::security::Port;
 use crate::net::silence::close_after_silence;
@@ -35,10 +35,9 @@ use crate::state::Cluster;
 pub(super) const ANY: &str = "*";
 /// The refusal of a caller that has no version in common with the listener. The listener's range follows.
 const OTHER_VERSIONS: &str = "this node runs only cluster versions ";
+/// How the first line begins, unless it is a watchdog's.
+const CHECKED: &str = "edkv-peer +";
 const START_TLS: &str = "starttls";
-const MAX_LINE_BYTES: usize = 1024;
-/// Many times the size of the largest placement.
-const MAX_LONG_LINE_BYTES: u64 = 64 << 20;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection is closed when its data goes unacknowledged for this long. TCP's own backoff would leave it silent long
 /// after a partition heals.
@@ -51,6 +50,8 @@ pub(super) struct Preamble {
     pub(super) from: String,
     /// Whether the dialler addressed [`ANY`] node, as a placement query does.
     pub(super) is_to_any: bool,
+    /// Whether the dialler reads the answer, and checks it.
+    pub(super) is_checked: bool,
     pub(super) versions: Versions,
     pub(super) details: String,
     pub(super) lines: LineCheck,
@@ -73,9 +74,9 @@ pub(super) async fn call(
     [cluster, from, to]: [&str; 3],
     details: &str,
 ) -> io::Result<Answered> {
-    let greeting = format!("{ASKING}{versions} {cluster} {from} {to}");
+    let greeting = format!("{CHECKED}{versions} {cluster} {from} {to}");
     let (mut stream, certified) = connect(address, tls, &greeting, to, details).await?;
-    let mut lines = LineCheck::after(&greeting, details);
+    let lines = LineCheck::after(&greeting, details);
     // If the peer rejects this node's certificate, this read is where the error appears.
     let answer = lines.read_answer(&mut stream).await.map_err(|error| tls_error("the call", error))?;
     Ok(Answered { stream, certified, answer, lines })
@@ -112,7 +113,7 @@ pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<
     let greeting = read_line(&mut tcp).await?;
     let (versions, from, to) = match check(cluster, &greeting) {
         Ok(ends) => ends,
-        Err(why) => return LineCheck::NONE.refuse(&mut tcp, why).await,
+        Err(why) => return refuse_greeting(&mut tcp, why).await,
     };
     let second_line = read_line(&mut tcp).await?;
     let (stream, details) = match (&cluster.peer_tls, second_line == START_TLS) {
@@ -125,13 +126,29 @@ pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<
             (stream, details)
         }
         _ => {
-            return LineCheck::NONE
-                .refuse(&mut tcp, format!("only one of {from:?} and {:?} has a certificate", cluster.me.id))
-                .await;
+            return refuse_greeting(
+                &mut tcp,
+                format!("only one of {from:?} and {:?} has a certificate", cluster.me.id),
+            )
+            .await;
         }
     };
     let lines = LineCheck::after(&greeting, &details);
-    Ok(Preamble { stream, from: from.to_owned(), is_to_any: to == ANY, versions, details, lines })
+    Ok(Preamble {
+        stream,
+        from: from.to_owned(),
+        is_to_any: to == ANY,
+        is_checked: greeting.starts_with(CHECKED),
+        versions,
+        details,
+        lines,
+    })
+}
+
+/// Refuses a caller before the details are known, and so with no checksum.
+async fn refuse_greeting<T>(tcp: &mut TcpStream, why: String) -> io::Result<T> {
+    send(tcp, format!("refused: {why}\n")).await?;
+    Err(refusal(why))
 }
 
 /// Whether the first line is addressed to `node` by id, as a member's connection is and a placement query is not.
@@ -171,41 +188,9 @@ pub(super) fn check_not_left_behind(answer: &str) -> Result<(), Unsupported> {
     theirs.map_or(Ok(()), |Versions { oldest, .. }| oldest.max(Versions::of_build().oldest).check())
 }
 
-/// An error that retrying will not fix. Errors of this kind are logged for the operator.
-pub(super) fn refusal(why: String) -> io::Error {
-    io::Error::new(io::ErrorKind::PermissionDenied, why)
-}
-
 /// Turns a TLS failure, which rustls reports as invalid data, into a refusal. Other errors are the network's.
 pub(super) fn tls_error(who: &str, error: io::Error) -> io::Error {
     if error.kind() == io::ErrorKind::InvalidData { refusal(format!("{who} failed at TLS: {error}")) } else { error }
-}
-
-/// Writes `bytes`, and flushes the TLS buffer.
-pub(super) async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: impl AsRef<[u8]>) -> io::Result<()> {
-    stream.write_all(bytes.as_ref()).await?;
-    stream.flush().await
-}
-
-/// Reads one byte at a time, so that nothing after the line is consumed.
-pub(super) async fn read_line(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<String> {
-    let mut line = Vec::new();
-    while line.len() < MAX_LINE_BYTES {
-        match stream.read_u8().await? {
-            b'\n' => break,
-            byte => line.push(byte),
-        }
-    }
-    Ok(String::from_utf8_lossy(&line).into_owned())
-}
-
-/// Reads a line that may be as long as a placement. The read is buffered, so the other end must send nothing more until answered.
-pub(super) async fn read_long_line(stream: &mut Stream) -> io::Result<String> {
-    let mut line = Vec::new();
-    BufReader::new(stream.take(MAX_LONG_LINE_BYTES)).read_until(b'\n', &mut line).await?;
-    // Invalid data would pass for a failure of TLS.
-    let line = String::from_utf8(line).map_err(io::Error::other)?;
-    line.strip_suffix('\n').map(str::to_owned).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 
 fn tune(stream: &TcpStream) -> io::Result<()> {

@@ -202,7 +202,7 @@ async fn answer(host: LocalHost, ask: Ask) -> Answer {
             let mut outcome = UsersOutcome::Undecided;
             poll(|| {
                 // Each submission decodes the whole placement.
-                if host.replicas.with_shard(META_GROUP, |it| it.replica().is_all_committed()) == Some(true) {
+                if host.replicas.with_shard(META_GROUP, |it| it.replica().log().is_all_committed()) == Some(true) {
                     outcome = submit_users(&host, &change, name);
                 }
                 outcome != UsersOutcome::Undecided || host.leader_info(META_GROUP).1 != Some(host.cluster.id())

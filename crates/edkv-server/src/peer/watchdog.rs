@@ -22,7 +22,8 @@ use tokio::time::{sleep, timeout};
 
 use super::death_notice::{DeathNotice, PeerNotice};
 use super::frozen::{self, FreezeOrder};
-use super::preamble::{connect, read_line, send};
+use super::lines::{read_line, send};
+use super::preamble::connect;
 use crate::threads::{self, Slice};
 
 /// How often the parent id is checked, once the pipe has closed.

@@ -30,6 +30,7 @@ pub(super) async fn run(shared: Replication, mut queue: ControlReceiver) {
     spawn_local(send_heartbeats(shared));
     spawn_local(keep_leases(shared));
     spawn_local(watch_workers(shared));
+    spawn_local(super::machine::watch(shared));
     let mut links = Links::new(shared.cluster, shared.metrics, CONTROL_THREAD);
     let mut review = std::pin::pin!(sleep(std::time::Duration::ZERO));
     loop {

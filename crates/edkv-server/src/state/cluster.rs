@@ -22,8 +22,8 @@ use super::clock_record::ClockRecord;
 use super::errands::Errands;
 use super::foreign_callers::ForeignCallers;
 use super::heard_of::HeardOf;
-use super::imported::Imported;
 use super::late::Late;
+use super::packets::PeerPackets;
 use super::slot_owners::SlotOwners;
 use crate::clock;
 use crate::memory::Memory;
@@ -58,7 +58,6 @@ pub(crate) struct Cluster {
     pub(crate) detector: Detector,
     pub(crate) availability: Availability,
     pub(crate) heard_of: Late<HeardOf>,
-    pub(crate) imported: Imported,
     pub(crate) clock_record: ClockRecord,
     pub(crate) foreign_callers: ForeignCallers,
     pub(crate) watchwords: Late<Watchwords>,
@@ -74,15 +73,21 @@ pub(crate) struct Cluster {
     pub(crate) desk_work: Arc<Notify>,
     /// The peers that refused or closed the latest dial, as a dead process does. Most partitions are silent instead.
     pub(crate) closed_peers: Mutex<BTreeSet<NodeId>>,
+    pub(crate) packets: PeerPackets,
     /// For each thread that has links, the peers that are known to run and yet do not answer it.
     pub(crate) broken_links: Mutex<BTreeMap<usize, Vec<NodeId>>>,
+    /// See [`NodeStatus::id_for_clients`](edkv_wire::status::NodeStatus::id_for_clients).
+    pub(crate) id_for_clients: Mutex<Option<edkv_cluster::ClusterId>>,
+    pub(crate) archiving: super::Archiving,
+    /// Why a standby's node cannot follow its source, if it cannot.
+    pub(crate) source_problem: Mutex<Option<String>>,
     /// When the latest of the admin operations that have come to this node began (`commands/tickets.rs`).
     pub(crate) latest_admin_op: Mutex<Option<ed_raft::Time>>,
     /// Notified when the node learns that it has been removed from the cluster.
     pub(crate) removed: Notify,
     /// Set, to an explanation, when the node meets something that only a newer build can read. The node then exits.
     pub(crate) unreadable: watch::Sender<Option<String>>,
-    /// Given the `max_memory` of each new placement.
+    /// Follows each new placement.
     memory: Arc<Memory>,
 }
 
@@ -95,6 +100,7 @@ impl Cluster {
         peer_tls: Option<PeerTls>,
         memory: Arc<Memory>,
     ) -> Self {
+        memory.follow(&placement);
         let leader_changes = watch::Sender::new(());
         let (changed, desk_work) = (leader_changes.clone(), Arc::new(Notify::new()));
         let on_work = desk_work.clone();
@@ -114,7 +120,6 @@ impl Cluster {
             detector: Detector::default(),
             availability: Availability::default(),
             heard_of: Late::new(),
-            imported: Imported::default(),
             clock_record: ClockRecord::default(),
             foreign_callers: ForeignCallers::default(),
             watchwords: Late::new(),
@@ -126,7 +131,11 @@ impl Cluster {
             desk_work,
             nursery: Arc::default(),
             closed_peers: Mutex::default(),
+            packets: PeerPackets::default(),
             broken_links: Mutex::default(),
+            id_for_clients: Mutex::default(),
+            archiving: Default::default(),
+            source_problem: Mutex::default(),
             latest_admin_op: Mutex::default(),
             removed: Notify::new(),
             unreadable: watch::Sender::new(None),
@@ -222,7 +231,7 @@ impl Cluster {
                 if placement.has_removed(&self.me.id) {
                     self.removed.notify_one();
                 }
-                self.memory.set_limit(placement.settings.max_memory);
+                self.memory.follow(&placement);
                 if placement.slots != known.slots {
                     self.owners.set(&placement.slots);
                 }

@@ -25,7 +25,7 @@ impl LocalHost {
             let (replica, epoch) = (shard.replica(), shard.replica().committed_meta().epoch());
             let leader = replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term());
             // An unverified voter may have forgotten later terms, so gossip could name the leader that sends clients here.
-            let may_be_stale = !replica.is_verified() && replica.membership().is_voter(replica.id());
+            let may_be_stale = !replica.status().is_verified() && replica.membership().is_voter(replica.id());
             let term = if may_be_stale { Term(u64::MAX) } else { replica.term() };
             // A replica that is no longer a member hears from no leader even when the shard is healthy, so ignore it.
             (leader.is_some() || !shard.has_moved_away()).then_some((epoch, leader, term))
@@ -48,12 +48,14 @@ impl LocalHost {
         leader.is_none().then(|| self.guess(shard, now)).flatten().unwrap_or(Refusal::NotLeader(leader))
     }
 
-    /// The local replica's [guess](ed_raft::Replica::guess), unless that names a dead node. Some libraries would dial that
+    /// The local replica's [guess](ed_raft::StatusView::guess), unless that names a dead node. Some libraries would dial that
     /// node for ever.
     pub(crate) fn guess(&self, shard: u32, now: Now) -> Option<Refusal> {
         let is_dead =
             |guess: &_| matches!(guess, Refusal::NotLeader(Some(id)) if self.cluster.closed_peers.lock().contains(id));
-        self.replicas.with_shard(shard, |shard| shard.replica().guess(now.time))?.filter(|guess| !is_dead(guess))
+        self.replicas
+            .with_shard(shard, |shard| shard.replica().status().guess(now.time))?
+            .filter(|guess| !is_dead(guess))
     }
 }
 

@@ -17,7 +17,7 @@ impl Leadership {
         Self {
             leading: shard.replica().leading(),
             leader_info: LeaderInfo::of(shard),
-            has_stalled: shard.replica().has_stalled(),
+            has_stalled: shard.replica().status().has_stalled(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The records that wait for the log thread. Everything submitted during one flush goes into the next (group commit).
 //!
-//! A node that has a [beat](edkv_core::flow::beat) flushes once in each, halfway between two rounds.
+//! A node that has a [beat](edkv_core::flow::Beat) flushes once in each, halfway between two rounds.
 
 use ed_raft::Time;
 use edkv_core::replica::FlushToken;

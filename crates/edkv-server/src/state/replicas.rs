@@ -20,12 +20,16 @@ use edkv_session::Lull;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::control_queue::ControlQueue;
+use super::deferred::Deferred;
 use super::disk_space::DiskSpace;
 use super::log_queue::LogQueue;
 use super::shard_lock::{Locked, ShardLock, USUAL_HOLD};
 use super::workers::Workers;
 use crate::clock;
 use crate::memory::{Memory, UNCOUNTED_BYTES, UsageCell};
+
+/// Fewer entries are applied at once, which costs less than another visit to their shard.
+const LEAST_DEFERRED: u64 = 8;
 
 pub(crate) struct Replicas {
     cells: GroupTable<ReplicaCell>,
@@ -41,6 +45,9 @@ pub(crate) struct Replicas {
     /// While the node starts, the replicas that it has loaded. Nothing can see those yet, since a replica that is still
     /// missing would pass for one that the node does not have.
     loaded: Mutex<Option<Vec<Shard>>>,
+    pub(crate) deferred: Deferred,
+    /// Followers defer only on a node that has a second loop.
+    may_defer: bool,
     pub(crate) leases: Arc<Leases>,
     pub(crate) hub: Arc<Hub>,
     /// The groups that have come into use since the control thread last asked. A group is added once for each ask.
@@ -67,6 +74,8 @@ struct ReplicaCell {
     shard: ShardLock<Option<Box<Shard>>, Job>,
     /// How much of the node's memory totals is this replica's. It changes only under the lock.
     counted: UsageCell,
+    /// Whether the shard is in the queue of [`Deferred`], or some loop has taken it from there.
+    is_deferred: AtomicBool,
     /// Set while the replica leads. It is replaced only under the lock, and used while another thread has the lock.
     keeper: Mutex<Option<LeaseKeeper>>,
 }
@@ -169,7 +178,7 @@ impl LockedShard<'_> {
 impl Replicas {
     /// Starts with no replica.
     pub(crate) fn new(
-        cores: usize,
+        (cores, loops): (usize, usize),
         workers: &'static Workers,
         control: &'static ControlQueue,
         log: &'static LogQueue,
@@ -182,6 +191,8 @@ impl Replicas {
         let spin = if cores > 1 { USUAL_HOLD } else { Duration::ZERO };
         Self {
             cells,
+            deferred: Deferred::new(loops),
+            may_defer: loops > 1,
             leases,
             hub: Hub::new(clock::entropy()),
             newly_used,
@@ -198,11 +209,13 @@ impl Replicas {
     }
 
     /// Locks this node's replica of `shard`, or returns `None` if there is no replica. This blocks on the lock, so workers
-    /// and the control thread must not call it.
+    /// and the control thread must not call it. The replica has no deferred entries.
     #[inline]
     pub(crate) fn lock(&self, shard: u32) -> Option<LockedShard<'_>> {
         let cell = self.cells.get(shard)?;
-        self.hold(cell, cell.shard.lock(self.spin))
+        let mut shard = self.hold(cell, cell.shard.lock(self.spin))?;
+        shard.end_deferral();
+        Some(shard)
     }
 
     /// Like [`Self::lock`], for a session. The holder may not step or poll the replica, which gets only a command's limits.
@@ -256,11 +269,39 @@ impl Replicas {
     fn release_with_news(&self, mut shard: MappedMutexGuard<Shard>, earlier: Urgency) {
         let (number, woken, urgency) = (shard.number(), shard.take_woken(), shard.urgency());
         self.memory.charge(&self.cells[number].counted, shard.take_usage());
+        self.note_deferred(&shard);
         drop(shard);
         woken.into_iter().for_each(Waker::wake);
         if urgency > earlier {
             self.workers.schedule(number, urgency);
         }
+    }
+
+    /// Call this under the lock, after whatever may have made the replica defer.
+    #[inline]
+    fn note_deferred(&self, shard: &Shard) {
+        if shard.has_deferred() && !self.cells[shard.number()].is_deferred.swap(true, Ordering::Relaxed) {
+            self.deferred.add(shard.number(), clock::boot_time());
+        }
+    }
+
+    /// Applies some `entries` of a shard that was taken from [`Deferred`]. Returns whether the caller must call again.
+    pub(crate) fn apply_deferred(&self, number: u32, now: Now, entries: u64) -> bool {
+        let cell = &self.cells[number];
+        let Some(mut locked) = cell.shard.try_lock().filter(|_| !cell.shard.is_wanted()) else {
+            // The worker will have the lock soon, and finds what is left.
+            cell.is_deferred.store(false, Ordering::SeqCst);
+            self.workers.schedule(number, Urgency::Immediate);
+            return false;
+        };
+        let urgency = locked.as_deref().map(Shard::urgency).unwrap_or_default();
+        locked.iter_mut().for_each(|shard| shard.apply_deferred(now, entries));
+        let has_more = locked.as_deref().is_some_and(Shard::has_deferred);
+        cell.is_deferred.store(has_more, Ordering::Relaxed);
+        if let Ok(shard) = MutexGuard::try_map(locked, |shard| shard.as_deref_mut()) {
+            self.release_with_news(shard, urgency);
+        }
+        has_more
     }
 
     #[cold]
@@ -347,7 +388,7 @@ impl Replicas {
     /// Call this after a poll, under the lock, with the turn from before it. The control thread leaves alone a leader
     /// that waits for its turn.
     pub(crate) fn note_turn(&self, shard: &Shard, earlier: Option<Time>) {
-        if shard.replica().next_turn() != earlier {
+        if shard.replica().status().next_turn() != earlier {
             *self.cells[shard.number()].keeper.lock() = shard.lease_keeper();
         }
     }
@@ -418,6 +459,7 @@ impl Replicas {
         shard.catch_up();
         let result = visit(shard);
         self.memory.charge(&self.cells[number].counted, shard.take_usage());
+        self.note_deferred(shard);
         Some(result)
     }
 
@@ -482,6 +524,12 @@ impl Replicas {
         self.memory.status().max_key_bytes.saturating_sub(self.memory.key_bytes())
     }
 
+    /// Returns the groups that are not yet [ready](Shard::prepare_reboot) for a reboot of this machine.
+    pub(crate) fn prepare_reboot(&self) -> Vec<u32> {
+        let unready = |shard: &mut Shard| (!shard.prepare_reboot(crate::clock::now())).then(|| shard.number());
+        self.each_group(unready).flatten().collect()
+    }
+
     /// Whether the node is starting, and shows no replica yet.
     pub(crate) fn is_loading(&self) -> bool {
         self.loaded.lock().is_some()
@@ -512,6 +560,9 @@ impl Replicas {
     fn install(&self, mut shard: Shard) {
         shard.share_leases(self.leases.clone());
         shard.share_hub(self.hub.clone());
+        if self.may_defer {
+            shard.allow_deferral(LEAST_DEFERRED);
+        }
         let (number, mut shard) = (shard.number(), Box::new(shard));
         self.cells[number].address.store(&raw mut *shard, Ordering::Relaxed);
         let replaced = self.cells[number].shard.lock(self.spin).0.replace(shard);

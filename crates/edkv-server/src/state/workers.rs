@@ -8,7 +8,7 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use edkv_core::GroupTable;
-use edkv_core::flow::{SharedLinkTests, TailBudget};
+use edkv_core::flow::{SharedLinkChecks, TailBudget};
 use edkv_core::replica::Urgency;
 use parking_lot::Mutex;
 
@@ -26,7 +26,7 @@ pub(crate) struct Workers {
     /// How many times any shard has become leader here. Drives the round-robin.
     assigned: AtomicUsize,
     pub(crate) tails: TailBudget,
-    pub(crate) link_tests: SharedLinkTests,
+    pub(crate) link_checks: SharedLinkChecks,
 }
 
 /// Aligned so that two workers' shards never share a cache line.
@@ -49,7 +49,7 @@ impl Workers {
             assignments: GroupTable::default(),
             assigned: AtomicUsize::new(0),
             tails: TailBudget::default(),
-            link_tests: SharedLinkTests::default(),
+            link_checks: SharedLinkChecks::default(),
         })
     }
 

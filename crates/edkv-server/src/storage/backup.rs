@@ -1,76 +1,44 @@
 //! The format of a backup file: the keys of one shard at one moment. The file holds no log and no membership, so it can
 //! seed a new cluster of any shape.
 //!
-//! `MAGIC` is followed by [`framing`] frames. The first holds the oldest cluster version that can hold the keys, and is
-//! the same in every release. The last frame counts the chunks, so a truncated file is detected.
+//! `MAGIC` is followed by a frame with the oldest cluster version that can hold the keys, which is the same in every
+//! release. The rest is a [file of keys](edkv_core::backup::key_file), whose head is a [`Label`].
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
-use edkv_cluster::ClusterId;
-use edkv_core::framing::{self, BadFrame, HEADER_BYTES, Header};
+pub use edkv_core::backup::Label;
+use edkv_core::backup::key_file::{KeyReader, KeyWriter, damage, fill, read_frame};
+use edkv_core::framing;
 use edkv_core::replica::Export;
 use edkv_log::{RealDisk, TempFile};
-use edkv_wire::{Receipt, Version};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use edkv_wire::Version;
 
 /// The file extension of backups.
 pub const EXTENSION: &str = "backup";
-/// Twice the largest entry.
-const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
 const MAGIC: &[u8; 8] = b"edkv-bak";
-
-/// The header of a backup: which cluster, shard and moment it is from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label {
-    /// The cluster's name.
-    pub cluster: String,
-    /// The cluster's id.
-    pub cluster_id: ClusterId,
-    /// The cluster's number of shards, which determines the keys that belong to this shard.
-    pub shards: u32,
-    /// The shard, and the last log entry that the keys reflect.
-    pub as_of: Receipt,
-    /// When writing began.
-    pub unix_ms: u64,
-}
-
-/// The order of the variants is part of the format on disk.
-#[derive(Serialize, Deserialize)]
-enum Frame {
-    Label(Label),
-    Keys(#[serde(with = "serde_bytes")] Vec<u8>),
-    End { chunks: u64 },
-}
 
 /// Writes a backup file, which appears under its name only when complete and flushed.
 pub struct Writer {
-    directory: RealDisk,
-    temp_file: TempFile,
-    file: Box<dyn edkv_log::File>,
-    length: u64,
-    chunks: u64,
+    keys: KeyWriter,
+    partial: Partial,
     key_bytes: u64,
     version: Version,
+}
+
+/// Removes a partial file when dropped, since that could keep the disk full.
+struct Partial {
+    directory: RealDisk,
+    temp_file: TempFile,
 }
 
 impl Writer {
     /// Begins the file `name` in `directory`.
     pub fn create(directory: &Path, name: &str, label: Label) -> io::Result<Self> {
-        let (directory, temp_file) = (RealDisk::existing(directory)?, TempFile::new(name));
-        let mut writer = Self {
-            file: temp_file.create(&directory)?,
-            directory,
-            temp_file,
-            length: 0,
-            chunks: 0,
-            key_bytes: 0,
-            version: Version::FIRST,
-        };
-        writer.put(start(writer.version), &Frame::Label(label))?;
-        Ok(writer)
+        let partial = Partial { directory: RealDisk::existing(directory)?, temp_file: TempFile::new(name) };
+        let keys = KeyWriter::create(&partial.directory, name, start(Version::FIRST), label)?;
+        Ok(Self { keys, partial, key_bytes: 0, version: Version::FIRST })
     }
 
     /// Adds one chunk of a snapshot, unless it is empty.
@@ -80,28 +48,17 @@ impl Writer {
         }
         self.key_bytes += chunk.len() as u64;
         self.version = self.version.max(edkv_store::version_of(&chunk).map_err(io::Error::other)?);
-        self.chunks += 1;
-        self.put(Vec::new(), &Frame::Keys(chunk))
+        self.keys.write(chunk)
     }
 
     /// Writes the last frame, flushes the file, and gives it its name. Returns the size of the chunks.
-    pub fn finish(mut self) -> io::Result<u64> {
-        self.put(Vec::new(), &Frame::End { chunks: self.chunks })?;
-        self.file.write_at(0, &start(self.version))?;
-        self.temp_file.publish(&self.directory, &*self.file).map(|()| self.key_bytes)
-    }
-
-    /// Appends `bytes`, and then `frame`.
-    fn put(&mut self, mut bytes: Vec<u8>, frame: &Frame) -> io::Result<()> {
-        framing::encode(frame, &mut bytes);
-        self.file.write_at(self.length, &bytes)?;
-        self.length += bytes.len() as u64;
-        Ok(())
+    pub fn finish(self) -> io::Result<u64> {
+        self.keys.file().write_at(0, &start(self.version))?;
+        self.keys.finish(&self.partial.directory).map(|()| self.key_bytes)
     }
 }
 
-impl Drop for Writer {
-    /// Removes a partial file, which could keep the disk full.
+impl Drop for Partial {
     fn drop(&mut self) {
         self.temp_file.discard(&self.directory);
     }
@@ -158,10 +115,8 @@ pub fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// Reads a backup file, and verifies its checksums.
 pub struct Reader<R = BufReader<File>> {
-    input: R,
+    keys: KeyReader<R, Label>,
     version: Version,
-    label: Label,
-    chunks: u64,
 }
 
 impl Reader {
@@ -180,8 +135,7 @@ impl<R: Read> Reader<R> {
         }
         let version = Version(u32::from_le_bytes(read_frame(&mut input)?));
         version.check().map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
-        let Frame::Label(label) = read_frame(&mut input)? else { return Err(damage("it has no label")) };
-        Ok(Self { input, version, label, chunks: 0 })
+        Ok(Self { keys: KeyReader::new(input)?, version })
     }
 
     /// The oldest cluster version that can hold the backup's keys.
@@ -191,55 +145,26 @@ impl<R: Read> Reader<R> {
 
     /// The backup's header.
     pub fn label(&self) -> &Label {
-        &self.label
+        &self.keys.head
     }
 
     /// The next chunk of keys. `None` means that the file has ended, and was complete.
     pub fn next_chunk(&mut self) -> io::Result<Option<Vec<u8>>> {
-        match read_frame(&mut self.input)? {
-            Frame::Keys(chunk) => {
-                self.chunks += 1;
-                Ok(Some(chunk))
-            }
-            Frame::End { chunks } if chunks == self.chunks => Ok(None),
-            _ => Err(damage("some of it is missing")),
-        }
+        self.keys.next_chunk()
     }
-}
-
-/// Reads and verifies one [`framing`] frame of a file.
-pub fn read_frame<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
-    let damaged = |bad: BadFrame| match bad {
-        BadFrame::Undecodable(_) => io::Error::new(io::ErrorKind::Unsupported, bad),
-        _ => damage(&format!("it is damaged: {bad}")),
-    };
-    let mut header = [0; HEADER_BYTES];
-    fill(input, &mut header)?;
-    let header = Header::decode(header, MAX_BODY_BYTES).map_err(damaged)?;
-    let mut body = vec![0; header.body_bytes];
-    fill(input, &mut body)?;
-    header.decode_body(&body).map_err(damaged)
-}
-
-fn fill(input: &mut impl Read, bytes: &mut [u8]) -> io::Result<()> {
-    input.read_exact(bytes).map_err(|error| match error.kind() {
-        io::ErrorKind::UnexpectedEof => damage("it is cut short"),
-        _ => error,
-    })
-}
-
-fn damage(words: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, words)
 }
 
 #[cfg(test)]
 mod tests {
+    use edkv_cluster::ClusterId;
+    use edkv_wire::Receipt;
+
     use super::*;
 
     fn read_all(bytes: &[u8]) -> io::Result<(Label, Vec<Vec<u8>>)> {
         let mut reader = Reader::new(bytes)?;
         let chunks = std::iter::from_fn(|| reader.next_chunk().transpose()).collect::<Result<_, _>>()?;
-        Ok((reader.label, chunks))
+        Ok((reader.label().clone(), chunks))
     }
 
     #[test]

@@ -1,28 +1,39 @@
 //! The log thread writes everything that the workers have submitted since its last flush, with one flush (group commit).
 
-use edkv_log::{Batch, Log};
+use edkv_log::{Batch, Log, Maintenance};
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use super::checkpoint_thread::Jobs;
 use super::feed_space::FeedSpace;
 use super::space::SpaceMonitor;
 use super::{FULL_DISK_PAUSE, Storage, is_disk_full};
+use crate::threads::LogLoad;
 
 /// The most by which lagging checkpoints delay a flush. Syncs and votes wait too.
 const LONGEST_BRAKING: Duration = Duration::from_millis(20);
 
+/// Where the work goes that can wait: checkpoints, and maintenance.
+type Helpers<'a> = (&'a Jobs, &'a Sender<Maintenance>);
+
 /// Flushes for ever, and waits for space if the disk is full. Returns only if the disk fails. No token of the failed
 /// write or a later one is returned, so nothing that depends on them is confirmed.
-pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log, feed_space: FeedSpace) -> edkv_log::Result<()> {
+pub(super) fn run(
+    storage: Storage,
+    helpers @ (jobs, _): Helpers,
+    mut log: Log,
+    feed_space: FeedSpace,
+) -> edkv_log::Result<()> {
     let (mut batch, mut tokens) = (Batch::new(), Vec::new());
     let mut by_worker = vec![Vec::new(); storage.workers.count()];
-    let mut monitor = SpaceMonitor::new(storage, feed_space);
+    let (mut monitor, mut load) = (SpaceMonitor::new(storage, feed_space), LogLoad::new(storage.loads));
     loop {
-        maintain(jobs, &mut log, &mut monitor, false)?;
+        load.review();
+        maintain(helpers, &mut log, &mut monitor, false)?;
         storage.log.take(&mut batch, &mut tokens, monitor.max_wait());
         let began = Instant::now();
         while is_disk_full(log.write([&batch]))? {
-            maintain(jobs, &mut log, &mut monitor, true)?;
+            maintain(helpers, &mut log, &mut monitor, true)?;
             std::thread::sleep(FULL_DISK_PAUSE);
         }
         if batch.is_empty() {
@@ -49,15 +60,21 @@ pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log, feed_space: FeedS
     }
 }
 
-/// Reviews the disk's space, and gives the checkpoint thread any work that is due.
-fn maintain(jobs: &Jobs, log: &mut Log, monitor: &mut SpaceMonitor, is_blocked: bool) -> edkv_log::Result<()> {
-    let due = monitor.review(log, is_blocked)?;
+/// Reviews the disk's space, and gives the other threads any work that is due.
+fn maintain(
+    (jobs, queue): Helpers,
+    log: &mut Log,
+    monitor: &mut SpaceMonitor,
+    is_blocked: bool,
+) -> edkv_log::Result<()> {
+    let is_reviewed = monitor.review(log, is_blocked)?;
     // Maintenance goes first, because it frees the space that checkpoints need.
     if let Some(maintenance) = log.maintenance() {
-        jobs.add_maintenance(maintenance);
+        // If the thread has ended, it has reported a failure of the disk.
+        _ = queue.send(maintenance);
     }
-    if let Some(due) = due {
-        jobs.set_checkpoints_due(due, monitor.space().work_of_a_checkpoint);
+    if is_reviewed {
+        jobs.set_checkpoints(monitor.space());
     }
     Ok(())
 }

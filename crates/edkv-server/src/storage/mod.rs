@@ -1,4 +1,4 @@
-//! The two threads that write to the data directory, and the format of backup files.
+//! The three threads that write to the data directory, and the format of backup files.
 
 pub mod backup;
 mod brake;
@@ -11,14 +11,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_log::Log;
+use edkv_log::{Log, Maintenance};
 use tokio::sync::mpsc;
 
 use self::checkpoint_thread::Jobs;
 use self::feed_space::FeedSpace;
 use crate::observe::metrics::Metrics;
 use crate::state::{Cluster, DiskSpace, LogQueue, Replicas, Workers};
-use crate::threads::{self, Slice};
+use crate::threads::{self, Loads, Slice};
 
 /// The pause before retrying a write that did not fit on the disk, even with the reserved space.
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
@@ -32,18 +32,26 @@ pub(crate) struct Storage {
     pub(crate) log: &'static LogQueue,
     pub(crate) disk: &'static DiskSpace,
     pub(crate) metrics: &'static Metrics,
+    pub(crate) loads: &'static Loads,
 }
 
 impl Storage {
-    /// Starts both threads. Returns the channel on which they report a failure of the disk. `is_blank` means that
+    /// Starts the threads. Returns the channel on which they report a failure of the disk. `is_blank` means that
     /// the directory held no replica.
     pub(crate) fn start(self, log: Log, is_blank: bool) -> io::Result<mpsc::Receiver<edkv_log::Error>> {
         let (report, failures) = mpsc::channel(1);
         let report = move |outcome: edkv_log::Result<()>| drop(outcome.map_err(|error| report.try_send(error)));
-        let (jobs, checkpoints) = (Arc::new(Jobs::new()), log.checkpoints());
+        let (jobs, checkpoints) = (Arc::new(Jobs::default()), log.checkpoints());
         let feed_space = FeedSpace::load(log.reserve(), is_blank);
-        let (jobs_too, report_too) = (jobs.clone(), report.clone());
-        threads::spawn("log".into(), Slice::BACKGROUND, move || report(log_thread::run(self, &jobs, log, feed_space)))?;
+        // The queue stays short: there is maintenance only when a segment fills or a checkpoint finishes.
+        let (maintenance, queue) = std::sync::mpsc::channel();
+        let (jobs_too, report_too, report_maintenance) = (jobs.clone(), report.clone(), report.clone());
+        threads::spawn("log".into(), Slice::BACKGROUND, move || {
+            report(log_thread::run(self, (&jobs, &maintenance), log, feed_space))
+        })?;
+        threads::spawn("maintenance".into(), Slice::BACKGROUND, move || {
+            report_maintenance(queue.iter().try_for_each(Maintenance::run))
+        })?;
         threads::spawn("checkpoint".into(), Slice::BACKGROUND, move || {
             report_too(checkpoint_thread::run(&jobs_too, self.replicas, &checkpoints))
         })?;

@@ -83,17 +83,17 @@ impl SpaceMonitor {
         }
     }
 
-    /// Reviews the space if a review is due, and returns the shards to checkpoint. `is_blocked` means that the last
+    /// Reviews the space if a review is due, and returns whether it has. `is_blocked` means that the last
     /// write failed for lack of space.
-    pub(super) fn review(&mut self, log: &mut Log, is_blocked: bool) -> edkv_log::Result<Option<Vec<u32>>> {
+    pub(super) fn review(&mut self, log: &mut Log, is_blocked: bool) -> edkv_log::Result<bool> {
         let disk = self.storage.disk;
         // Review early near the limit, or when another program is taking the space.
         let is_pressed = self.bytes_since_review >= self.space.credit_bytes / 4 || log.has_used_reserve();
         if !is_pressed && !is_blocked && self.reviewed_at.elapsed() < self.review_every {
-            return Ok(None);
+            return Ok(false);
         }
         let size_of = |group: u32| *disk.sizes.get(group)?.lock();
-        let Some(space) = log.review_space(size_of, self.busy_at.elapsed() > IDLE_AFTER)? else { return Ok(None) };
+        let Some(space) = log.review_space(size_of, self.busy_at.elapsed() > IDLE_AFTER)? else { return Ok(false) };
         // A checkpoint must write two records to the log, so none can start while the log is blocked.
         let blocked = Space {
             growth_bytes: 0,
@@ -102,6 +102,7 @@ impl SpaceMonitor {
             left_bytes: 0,
             credit_bytes: 0,
             checkpoints_due: Vec::new(),
+            checkpoints_wanted: Vec::new(),
             ..space.clone()
         };
         (self.space, self.reviewed_at) = (if is_blocked { blocked } else { space }, Instant::now());
@@ -109,7 +110,7 @@ impl SpaceMonitor {
         self.storage.metrics.log_bytes.store(log.log_bytes(), Relaxed);
         self.storage.metrics.checkpoint_bytes.store(log.checkpoint_bytes(), Relaxed);
         self.publish();
-        Ok(Some(self.space.checkpoints_due.clone()))
+        Ok(true)
     }
 
     fn publish(&mut self) {

@@ -1,6 +1,7 @@
 //! Starts threads and their event loops, and sets their scheduler time slices.
 
 mod loads;
+mod log_load;
 mod seat;
 mod time_slice;
 
@@ -11,7 +12,10 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
-pub(crate) use self::loads::{ClientTime, Loads, count_as_replication, count_lock_wait, is_saturated};
+pub(crate) use self::loads::{
+    ClientTime, Loads, count_as_replication, count_lock_wait, count_spare_time, is_saturated,
+};
+pub(crate) use self::log_load::LogLoad;
 pub(crate) use self::time_slice::{TimeSlice, count_client_time, replication_lag};
 
 /// A thread's scheduler time slice. Linux's default of about 3 ms is three times a put's whole latency budget, and in a
@@ -48,9 +52,20 @@ pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'st
         // A thread inherits the seat of the one that starts it.
         seat::roam();
         slice.request();
+        if slice.0 > Slice::URGENT.0 {
+            seat::SEAT.with_borrow_mut(seat::Seat::stand);
+        }
         work();
     };
     std::thread::Builder::new().name(name).spawn(run).map(drop)
+}
+
+/// Leaves the calling thread about a tenth of a core that another thread wants. Any less, and it could hold a lock for long.
+pub(crate) fn give_way() {
+    seat::roam();
+    Slice::BACKGROUND.request();
+    // On Linux, each thread has its own niceness. A sandbox may refuse, which only costs latency.
+    _ = rustix::process::nice(10);
 }
 
 pub(crate) fn runtime() -> io::Result<Runtime> {

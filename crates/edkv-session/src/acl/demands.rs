@@ -32,13 +32,13 @@ const KEY_USES: [(&str, KeyAccess, KeyAccess); 7] = [
     ("xreadgroup", Read, Read),
 ];
 /// In Valkey's `@admin`, though the data password may run them here.
-const ADMIN: &str = "config latency slowlog commandlog monitor lastsave role client|list client|no-evict client|pause \
-                     client|unblock client|unpause module";
+const ADMIN: &str = "config latency slowlog ed.slow commandlog monitor lastsave role client|list client|no-evict \
+                     client|pause client|unblock client|unpause module";
 /// In `@dangerous`, and not in `@admin`.
 const ONLY_DANGEROUS: &str = "ed.keys flushall flushdb info keys restore sort sort_ro";
 /// What edkv's own clients send in order to route, order and confirm the user's commands. These show no key or value.
-const IMPLIED: &str = "ed.after ed.deadline ed.families ed.fate ed.heir ed.hold ed.id ed.ids ed.mark ed.nodes ed.resume \
-                       ed.revoke ed.shards ed.slots ed.sync ed.ticket";
+const IMPLIED: &str = "ed.after ed.client ed.deadline ed.families ed.fate ed.forward ed.heir ed.hold ed.id ed.ids ed.link ed.mark \
+                       ed.nodes ed.once ed.resume ed.revoke ed.role ed.shards ed.slots ed.sync ed.ticket";
 /// The subcommands of the commands that have no rows for them.
 const SUBCOMMANDS: [(&str, &str); 5] = [
     ("command", "count docs getkeys getkeysandflags help info list"),
@@ -109,6 +109,7 @@ impl Demands {
             Some("follow") => Some("xread"),
             Some("lscan") => Some("lrange"),
             Some("xscan") => Some("xrange"),
+            Some("slow") => Some("slowlog"),
             plain => plain
                 .filter(|&plain| is_among("dbsize keys scan", plain) || edkv_store::lookup(plain.as_bytes()).is_some()),
         };
@@ -147,12 +148,16 @@ fn uses<N: Node>(command: &Command<N>, name: &str) -> Uses {
         ("xread", Handler::Function(_)) => Uses::Feeds,
         ("xread", _) => Uses::Streams,
         ("flushall" | "flushdb", _) => Uses::AllKeys(Write),
-        ("dbsize" | "ed.backup" | "randomkey", _) => Uses::AllKeys(Read),
+        ("dbsize" | "ed.backup" | "ed.tail" | "randomkey", _) => Uses::AllKeys(Read),
         ("cluster", _) => Uses::SlotCounts,
-        ("ed.recover", _) => Uses::AllKeys(ReadWrite),
+        ("ed.archive" | "ed.recover", _) => Uses::AllKeys(ReadWrite),
         ("publish" | "spublish", _) => Uses::Channel,
         ("subscribe" | "ssubscribe" | "psubscribe", _) => Uses::Channels { are_patterns: name == "psubscribe" },
-        ("ed.fate" | "ed.feed" | "ed.mark" | "ed.slots" | "ed.sync" | "scan" | "sunsubscribe", _) => Uses::Nothing,
+        (
+            "ed.cutover" | "ed.fate" | "ed.feed" | "ed.mark" | "ed.note" | "ed.once" | "ed.role" | "ed.slots"
+            | "ed.sync" | "scan" | "sunsubscribe",
+            _,
+        ) => Uses::Nothing,
         _ if matches!(command.keys, Keys::None) => Uses::Nothing,
         (_, Handler::Script(form)) if !form.read_only => Uses::Keys(ReadWrite, ReadWrite),
         _ => match KEY_USES.iter().find(|(list, ..)| is_among(list, name)) {

@@ -24,7 +24,7 @@ impl Subject {
     /// The subject of `args`, which may be malformed. The arguments of a command without [`Flags::DATA`] must not be shown.
     pub fn of<N: Node>(command: &Command<N>, args: Args) -> Self {
         match command.handler {
-            _ if matches!(command.family, Some("pubsub" | "scripting")) => Self::Anything,
+            _ if matches!(command.family, Some("pubsub" | "scripting")) || command.name == "ed.once" => Self::Anything,
             _ if !command.has(Flags::DATA) => Self::Keys(Vec::new()),
             // Where a count or a timeout ends the keys, a malformed request has keys that it does not declare.
             Handler::Data(_) if command.fits(args) && !command.keys.are_movable() && !command.blocks() => {

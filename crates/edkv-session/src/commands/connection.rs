@@ -13,6 +13,7 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
         Command::new("ed.hold", 2, Flags::NONE, hold),
         Command::new("ed.resume", -1, Flags::NONE, resume),
         Command::new("ed.heir", -3, Flags::NO_MULTI, heir),
+        Command::new("ed.forward", -1, Flags::NO_MULTI, crate::forwarding::stand_in::forward),
         Command::new("asking", 1, Flags::NONE, asking),
         Command::new("echo", 2, Flags::NONE, ping),
         Command::new("ping", -1, Flags::NONE, ping),
@@ -32,15 +33,12 @@ fn hold<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 /// may not know of a split, so the shard's descendants are resumed too, up to the slot that the client takes for its last.
 fn resume<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     match args {
-        [_] => call.routing.batch.resume_all(),
+        [_] => call.routing.batch.standing.resume_all(),
         [_, shard] | [_, shard, _] => {
             let (node, shard) = (call.node, u32::try_from(number(shard)?).unwrap_or(u32::MAX));
             let last = args.get(2).map_or(Ok(u64::MAX), |last| number(last))?;
-            let is_meant = |first: u16| u64::from(first) <= last && node.descends_from(node.shard_of(first), shard);
-            let first = || node.slots().shards().contains(&shard).then(|| node.first_slot(shard));
-            call.routing
-                .batch
-                .resume(|slots| is_meant(*slots.start()) || first().is_some_and(|it| slots.contains(&it)));
+            let first = node.slots().shards().contains(&shard).then(|| node.first_slot(shard));
+            call.routing.batch.standing.resume(first, last, |slot| node.descends_from(node.shard_of(slot), shard));
         }
         _ => return Err(bad_input("syntax error: use ED.RESUME [shard [last-slot]]")),
     }
@@ -64,8 +62,8 @@ fn heir<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 
 /// `ASKING`: the client has read an `ASK`, and so every earlier reply. A replica may have sent that `ASK`.
 fn asking<N: Node>(call: &mut Call<N>, _: Args) -> Result {
-    call.routing.batch.unseen.note_asking();
-    if call.routing.library.hides_replica_reads() && !call.routing.is_readonly && !call.is_on_replica() {
+    call.routing.batch.standing.note_asking();
+    if call.routing.library.hides_replica_reads && !call.routing.is_readonly && !call.is_on_replica() {
         (call.routing.is_readonly, call.routing.is_asked_once) = (true, true);
     }
     call.ok()

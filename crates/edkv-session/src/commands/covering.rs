@@ -49,7 +49,7 @@ fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     };
     if let Some(&shard) = shards.get(first).filter(|_| call.is_on_replica()) {
         let next = |within| cursor_at(first + usize::from(within == 0), within);
-        let step = replica::scan_shard(call, args, node.first_slot(shard), within, &scan, next);
+        let step = replica::scan_shard(call, args, (node.first_slot(shard), None), within, &scan, next);
         return step.map_err(|stop| replica::without_redirection(call, shard, stop));
     }
     let mut found = Found::for_reply_to(call, args);
@@ -113,7 +113,7 @@ fn flush_all<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         let mut shard = call
             .node
             .lock(number)
-            .filter(|it| !splits::has_unlisted_child(call, it))
+            .filter(|it| !splits::has_unlisted_child(call, it) && it.check_writer(call.routing.link).is_ok())
             .ok_or_else(|| partly_emptied(number))?;
         shard.clear(call.now).map_err(|_| partly_emptied(number))?;
         note_unsettled(call, unsettled_for(call.user.grant.actor(), &shard, call.now));
@@ -128,8 +128,8 @@ fn flush_all<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 fn check_writable<N: Node>(call: &mut Call<N>, number: u32) -> Result {
     let (slot, refusals) = (call.node.first_slot(number), call.routing.batch.refusals());
     let checked = splits::enter_listed(call, slot, true).and_then(|shard| {
-        let writable = shard.writable(call.now);
-        route::leave(call, shard, slot, writable)
+        let writable = shard.writable(call.now).map(|()| shard.check_writer(call.routing.link));
+        Ok(route::leave(call, shard, slot, writable)??)
     });
     checked.map_err(|stop| follow_leader(call, number, refusals, stop))
 }

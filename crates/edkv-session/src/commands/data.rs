@@ -1,10 +1,11 @@
 //! Runs the store's data commands on their shard, with or without a receipt.
 
 use edkv_core::replica::{DataCommand, Outcome, Program};
+use edkv_core::standby::Proof;
 use edkv_store::Spec;
 use edkv_wire::{ErrorReply, RECEIPT_IN_ERROR, Receipt, slot};
 
-use super::marks::Stamp;
+use super::marks;
 use super::withheld::{Answer, conclude};
 use crate::dispatch::{FirstKey, route};
 use crate::session::waits::{self, Kind};
@@ -88,12 +89,18 @@ pub(crate) fn run_with_receipt<N: Node>(
 ) -> Result {
     let (args, is_durable) = without_durable(command.spec, args)?;
     let (slot, writes, start) = (slot_of(command, args, key)?, command.spec.writes, call.out().len());
-    let stamp = Stamp::prepare(call, slot)?;
+    if is_durable && call.is_on_replica() {
+        super::replica::refuse_if_remote(call, slot)?;
+    }
     let error = serve(call, slot, command, args, key)?;
-    let receipt = stamp.on(call, call.ran.receipt);
+    let receipt = marks::receipt_of_command(call);
     let kind = match error {
         None => {
-            call.out().receipt(receipt);
+            // A repeat names the write's own entry, but waits in the present epoch. Nobody confirms a receipt from before a
+            // recovery or a promotion, and the present one covers the write too.
+            let first = call.routing.once.as_ref().and_then(|once| once.first_receipt.get());
+            let shown = first.filter(|first| first.history == call.ran.receipt.history).unwrap_or(receipt);
+            call.out().receipt(shown);
             if writes { Kind::DurableWrite } else { Kind::DurableRead }
         }
         Some(error) if is_durable && tells_of_data(&error) => {
@@ -105,6 +112,7 @@ pub(crate) fn run_with_receipt<N: Node>(
         return conclude(call, slot, Answer::From(start));
     }
     call.streak.end();
+    call.ran.proof = Proof::of_command(writes);
     waits::await_durable(call, slot, kind, receipt, start);
     Ok(())
 }
@@ -150,9 +158,9 @@ pub(super) fn without_durable<'a>(spec: &Spec, args: Args<'a>) -> Result<(Args<'
     if args.len() > required && spec.name != "set" { Err(bad_input("syntax error")) } else { Ok((args, durable)) }
 }
 
-/// An error such as `WRONGTYPE` tells of the data, just as a value does. `OOM` tells only of the node.
+/// An error such as `WRONGTYPE` tells of the data, just as a value does. `OOM` and `READONLY` do not.
 fn tells_of_data(error: &ErrorReply) -> bool {
-    error.code() != "OOM"
+    !matches!(error.code(), "OOM" | "READONLY")
 }
 
 /// Ends `error` with `receipt`, if it tells of the data.

@@ -5,8 +5,9 @@ use std::time::Duration;
 use edkv_core::replica::DurabilityQuery;
 use edkv_wire::Receipt;
 
+use super::marks::{self, Claim};
 use crate::dispatch::Keys;
-use crate::session::waits::{self, DEFAULT_TIMEOUT, Kind};
+use crate::session::waits::{self, Kind};
 use crate::{Args, Call, Command, Flags, Node, Result, bad_input, number};
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
@@ -18,12 +19,17 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     ]
 }
 
-/// `ED.SYNC key [receipt] [TIMEOUT ms]`
+/// `ED.SYNC key [receipt] [WHOLE] [TIMEOUT ms]`
 fn sync<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    let (from, timeout) = match without_timeout(&args[2..])? {
-        ([], timeout) => (None, timeout),
-        ([receipt], timeout) => (Some(parse(receipt)?), timeout),
-        _ => return Err(bad_input("syntax error: use ED.SYNC key [receipt] [TIMEOUT ms]")),
+    let (words, timeout) = without_timeout(&args[2..])?;
+    let (words, claim) = match words {
+        [rest @ .., word] if word.eq_ignore_ascii_case(b"whole") => (rest, Claim::Whole),
+        _ => (words, Claim::Nothing),
+    };
+    let from = match words {
+        [] => marks::check_whole(call, args[1], claim).map(|()| None)?,
+        [receipt] => Some(parse(receipt)?),
+        _ => return Err(bad_input("syntax error: use ED.SYNC key [receipt] [WHOLE] [TIMEOUT ms]")),
     };
     waits::ask(call, args[1], Kind::Sync, DurabilityQuery::Sync(from), timeout);
     Ok(())
@@ -50,11 +56,17 @@ fn parse(text: &[u8]) -> Result<Receipt> {
     Receipt::parse(text).map_err(|error| bad_input(error.to_string()))
 }
 
-fn without_timeout(args: Args) -> Result<(Args, Duration)> {
+/// How long the command `name` may wait, if it is a sync or a fate.
+pub(crate) fn timeout_of(name: &str, args: Args) -> Option<Duration> {
+    let timeout = || without_timeout(&args[2..]).ok().and_then(|(_, it)| it).unwrap_or(waits::DEFAULT_TIMEOUT);
+    matches!(name, "ed.sync" | "ed.fate").then(timeout)
+}
+
+fn without_timeout(args: Args) -> Result<(Args, Option<Duration>)> {
     match args {
         [rest @ .., word, ms] if word.eq_ignore_ascii_case(b"timeout") => {
-            Ok((rest, Duration::from_millis(number(ms)?)))
+            Ok((rest, Some(Duration::from_millis(number(ms)?))))
         }
-        _ => Ok((args, DEFAULT_TIMEOUT)),
+        _ => Ok((args, None)),
     }
 }

@@ -5,14 +5,15 @@
 //! checks its lease, and reads a bounded number of keys.
 
 use ed_raft::Refusal;
-use edkv_core::errand::unsettled_for;
+use edkv_core::errand::unsettled_for_read;
 use edkv_core::replica::{Now, Shard};
 use edkv_store::Scan;
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, is_feed_name, slot};
 
+use super::splits::{self, Extent};
 use super::withheld::{conclude_on_shards, note_unsettled};
-use super::{feed, replica, splits};
+use super::{before_finalizing, feed, replica};
 use crate::acl::KeyFilter;
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, bad_input, number};
@@ -80,22 +81,23 @@ impl Found {
     }
 }
 
-/// `ED.SCAN key cursor [SCAN's options] [FEED prefix ...]`: one step of a scan of the shard of `key`. Redirected like any
-/// keyed command. `FEED` leaves only the keys that a read of the feed with the same prefixes follows.
+/// `ED.SCAN key cursor [SLOTS first-last] [SCAN's options] [FEED prefix ...]`: one step of a scan of the shard of `key`.
+/// Redirected like any keyed command. `FEED` leaves only the keys that a read of the feed with the same prefixes follows.
 fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    if call.is_on_replica() {
-        let (cursor, scan) = cursor_and_options(&args[2..])?;
-        call.routing.listed_by = None;
-        return replica::scan_shard(call, args, slot(args[1]), cursor, &scan, |next| next);
-    }
-    let (mut prefixes, mut others) = (Vec::new(), vec![args[2]]);
+    let (mut slots, mut prefixes, mut others) = (None, Vec::new(), vec![args[2]]);
     for option in args[3..].chunks(2) {
         match option {
-            [name, prefix] if name.eq_ignore_ascii_case(b"feed") => prefixes.push(*prefix),
+            [name, range] if name.eq_ignore_ascii_case(b"slots") => slots = Some(*range),
+            [name, prefix] if name.eq_ignore_ascii_case(b"feed") && !call.is_on_replica() => prefixes.push(*prefix),
             _ => others.extend(option),
         }
     }
+    let extent = Extent::parse(args[1], slots)?;
     let ((cursor, scan), wanted) = (cursor_and_options(&others)?, feed::parse_prefixes(&prefixes)?);
+    if call.is_on_replica() {
+        call.routing.listed_by = None;
+        return replica::scan_shard(call, args, (slot(args[1]), Some(extent)), cursor, &scan, |next| next);
+    }
     let (mut found, mut work) = (Found::for_reply_to(call, args), call.work());
     let step = |shard: &mut Shard, now| {
         let follows_kept_keys = !prefixes.is_empty() && wanted.is_all();
@@ -108,12 +110,15 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         shard.scan(now, cursor, &scan, &mut work, add)
     };
     let slot = slot(args[1]);
-    let shard = route::enter(call, slot, false)?;
+    let mut shard = route::enter(call, slot, false)?;
     if shard.is_serving(call.now) {
-        splits::check_scan(call, &shard, cursor)?;
-    }
-    if !prefixes.is_empty() || is_feed_name(args[1]) {
-        feed::check_scan(&shard, call.now, args[1], cursor)?;
+        splits::check_cursor(&shard, cursor)?;
+        if is_feed_name(args[1]) {
+            feed::check_scan(&shard, call.now, args[1])?;
+        } else if cursor == 0 && slots.is_none() && !prefixes.is_empty() {
+            before_finalizing::check_scan_for_feed(call, &mut shard, slot)?;
+        }
+        extent.check(call, &shard)?;
     }
     let (next, _) = read_whole_on(call, shard, slot, step)?;
     let Ok(next) = next else { return conclude_on_shards(call, |call| Err(call.out_of_work())) };
@@ -140,8 +145,8 @@ fn read_whole_on<N: Node, T>(
     let mut user = grant.actor();
     // A replica may have redirected this scan.
     user.is_durable |= call.routing.is_readonly;
-    let read = |shard: &mut Shard, now| Ok((read(shard, now)?, unsettled_for(user, shard, now)));
-    let (answer, unsettled) = route::read_on(call, shard, slot, read)?;
+    let read = |shard: &mut Shard, now| Ok((unsettled_for_read(user, shard, now)?, read(shard, now)?));
+    let (unsettled, answer) = route::read_on(call, shard, slot, read)?;
     note_unsettled(call, unsettled);
     Ok(answer)
 }

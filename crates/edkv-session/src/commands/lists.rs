@@ -52,7 +52,7 @@ pub(super) fn check_total<N: Node>(call: &Call<N>, led: &[u32], began: Time) -> 
         (me, it) if it.leader == me => it.predecessor.and(Some(it.since)),
         _ => Some(call.now.time),
     };
-    let dropped_at = call.routing.library.drops_closed_masters().then(|| last_new_master(call)).flatten();
+    let dropped_at = call.routing.library.drops_closed_masters.then(|| last_new_master(call)).flatten();
     let lost_at = last_loss(call, led).max(dropped_at);
     let Some(moved_at) = led.iter().filter_map(gained_at).max().max(lost_at) else { return Ok(()) };
     let is_safe = if call.caller.has_read_masters_since(moved_at) {
@@ -90,7 +90,7 @@ pub(super) fn check_flush<N: Node>(call: &mut Call<N>, led: &[u32]) -> Result {
         return Ok(());
     }
     // Other libraries, and programs, may repeat a refused command on the same list.
-    if !call.caller.reads_masters_when_refused() {
+    if !call.routing.library.reads_masters_when_refused {
         return Err(bad_input(OLD_LIST));
     }
     call.routing.warned_at = Some(call.now.time);

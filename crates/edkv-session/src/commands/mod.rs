@@ -2,22 +2,25 @@
 //!
 //! A command that reads or writes one slot's keys belongs in `edkv-store`, and needs nothing here.
 
+mod before_finalizing;
 pub(crate) mod blocking;
 mod connection;
 mod covering;
 pub(crate) mod data;
 pub(crate) mod describe;
-mod durability;
+pub(crate) mod durability;
 pub(crate) mod feed;
 mod keyspace;
 mod lists;
 pub(crate) mod marks;
+pub(crate) mod once;
+pub(crate) mod own_clients;
 mod pages;
-pub(crate) mod prefixes;
 pub(crate) mod replica;
 pub(crate) mod scripts;
 pub(crate) mod slots;
 pub(crate) mod splits;
+mod standby;
 mod totals;
 pub(crate) mod transaction;
 pub(crate) mod withheld;
@@ -36,6 +39,8 @@ pub(crate) fn rows<N: Node>() -> impl Iterator<Item = Command<N>> {
     [
         data::rows(),
         marks::rows(),
+        once::rows(),
+        own_clients::rows(),
         durability::rows(),
         feed::rows(),
         transaction::rows(),
@@ -46,6 +51,7 @@ pub(crate) fn rows<N: Node>() -> impl Iterator<Item = Command<N>> {
         covering::rows(),
         replica::rows(),
         splits::rows(),
+        standby::rows(),
         connection::rows(),
         describe::rows(),
     ]

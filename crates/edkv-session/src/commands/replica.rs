@@ -58,7 +58,7 @@ fn set_after<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 /// [cover this shard too](edkv_core::family), without naming a place in its log.
 fn after<N: Node>(call: &Call<N>, shard: &Shard) -> Result<Option<Receipt>, Unserved> {
     let Some(receipt) = call.routing.reader.as_ref().and_then(|reader| reader.after) else { return Ok(None) };
-    let history = shard.replica().committed_meta().history().map(|id| id.0);
+    let history = shard.receipt_history();
     let receipt = history.map_or(receipt, |history| Coverage::place_of_command(receipt, history));
     if receipt.shard == shard.number() {
         return Ok(Some(receipt));
@@ -85,16 +85,25 @@ pub(crate) fn run_on<N: Node>(
     program: Program,
 ) -> Result<Outcome, Unserved> {
     // Only a leader invalidates what a client has cached.
-    if (may_write && !program.only_reads()) || call.is_tracking() {
+    if (may_write && !program.only_reads()) || call.tracks_reads() {
         return Err(Unserved::ForLeader);
     }
     let (recency, work) = (recency(call, shard)?, call.work());
-    let request = Request { program, work, writer: None, user: call.user.grant.actor(), ran: &mut call.ran };
+    let (user, link) = (call.user.grant.actor(), call.routing.link);
+    let request = Request { program, work, writer: None, user, link, ran: &mut call.ran };
     match shard.serve_durable(call.now, request, recency, call.replies.tail())? {
         // Only a leader wakes the clients that wait for a key. But a library that reads replicas would come back to one.
         Outcome::Blocked(_) if !call.routing.is_readonly => Err(Unserved::ForLeader),
         outcome => Ok(outcome),
     }
+}
+
+/// Sends a `DURABLE` read on to the leader's client address under `durability remote`, since a follower hears no acks.
+#[cold]
+pub(super) fn refuse_if_remote<N: Node>(call: &mut Call<N>, slot: u16) -> Result {
+    let shard = route::enter(call, slot, false)?;
+    let answer = if shard.is_remote() { Err(Unserved::ForLeader) } else { Ok(()) };
+    route::leave(call, shard, slot, answer)
 }
 
 /// Sends a read on to the zone's replica of its shard, if that is on another node. Some libraries take a master's
@@ -112,11 +121,11 @@ pub(super) fn shards_to_scan<N: Node>(call: &Call<N>) -> Result<Vec<u32>> {
     call.node.every_shard_if_held().ok_or_else(|| bad_input(ASK_THE_MASTERS))
 }
 
-/// One step of a scan of the shard of `slot`. `for_client` turns the store's next cursor into the client's.
+/// One step of a scan of the shard of `slot`, which for `ED.SCAN` has an `extent`. `for_client` turns the store's next cursor into the client's.
 pub(super) fn scan_shard<N: Node>(
     call: &mut Call<N>,
     args: Args,
-    slot: u16,
+    (slot, extent): (u16, Option<splits::Extent>),
     cursor: u64,
     scan: &Scan,
     for_client: impl FnOnce(u64) -> u64,
@@ -131,7 +140,8 @@ pub(super) fn scan_shard<N: Node>(
         opened = Err(Unserved::ForLeader);
     }
     if opened.is_ok() {
-        splits::check_scan(call, &shard, cursor)?;
+        splits::check_cursor(&shard, cursor)?;
+        extent.map_or(Ok(()), |it| it.check(call, &shard))?;
     }
     let step = opened.map(|ran| (ran, shard.store().scan(cursor, scan, &mut work, |key| found.add(key))));
     let (ran, next) = route::leave(call, shard, slot, step)?;

@@ -13,6 +13,7 @@ use super::data::{self, common_slot};
 use super::feed;
 use super::withheld::{is_pop, note_pop};
 use crate::dispatch::{Handler, Keys, route};
+use crate::forwarding::stand_in;
 use crate::push::publishing::{Drafts, with_drafts};
 use crate::push::tracking::Observer;
 use crate::{Args, Call, Caller, Command, Denial, Flags, Grant, Node, Permissions, Result, Stop, bad_input};
@@ -55,6 +56,7 @@ fn run_script<N: Node>(call: &mut Call<N>, form: Form, args: Args) -> Result {
     let (declared, host) = (declared_slot(args)?, Commands::new(call));
     let mut runner = runner(call);
     let script = runner.prepare(form, &invocation);
+    super::once::note_unknown_script(call, || script.as_ref().is_err_and(is_unknown));
     let slot = match declared {
         Some(slot) if !matches!(script, Err(Failure::OverLimit)) => slot,
         // A script that declares no key runs here, until it uses one. It then begins again, on that key's shard.
@@ -71,21 +73,31 @@ fn run_script<N: Node>(call: &mut Call<N>, form: Form, args: Args) -> Result {
     // Even `NOSCRIPT` comes only from the leader, so that a library sends the script to the node that needs it.
     let (writes, start) = (script.as_ref().is_ok_and(|script| script.may_write), call.out().len());
     let interpreter: &mut Interpreter = &mut |_, transaction, out| {
-        let keys = Some(edkv_script::Keys { slot, transaction });
-        script.clone().and_then(|script| runner.run(script, &invocation, &host, keys, out)).map_err(|it| it.to_string())
+        let run =
+            |script| host.run(&mut runner, script, &invocation, Some(edkv_script::Keys { slot, transaction }), out);
+        script.clone().and_then(run).map_err(|it| it.to_string())
     };
-    match route::serve(call, slot, writes, Program::Script(interpreter, args))? {
-        Outcome::OutOfWork => {
-            data::finish(call, slot, start, Outcome::Failed(stop(call, Failure::OverLimit).into_error()?))
-        }
-        outcome => {
-            if !call.ran.is_undone {
-                call.pushes.outbox.drafts = host.drafts.take();
-            }
-            note_pop(call, || host.has_popped.get());
-            data::finish(call, slot, start, outcome)
-        }
+    let mut outcome = match route::serve(call, slot, writes, Program::Script(interpreter, args))? {
+        _ if host.has_undone_pop() => return Err(stand_in::refuse_pop(call, slot)),
+        Outcome::OutOfWork => Outcome::Failed(stop(call, Failure::OverLimit).into_error()?),
+        outcome => outcome,
+    };
+    if !call.ran.is_undone {
+        call.pushes.outbox.drafts = host.drafts.take();
+        note_pop(call, || host.has_popped.get());
     }
+    if call.routing.is_stand_in {
+        if let Outcome::Failed(error) = std::mem::replace(&mut outcome, Outcome::Done) {
+            call.caller.count_late_error(call.command_name(), &error);
+            call.out().error(error);
+        }
+        stand_in::add_prelude(call, start);
+    }
+    data::finish(call, slot, start, outcome)
+}
+
+pub(super) fn is_unknown(failure: &Failure) -> bool {
+    matches!(failure, Failure::Error(text) if text == NO_SCRIPT)
 }
 
 /// The slot of the keys that a request for a script declares, if it declares any.
@@ -94,9 +106,11 @@ pub(crate) fn declared_slot(args: Args) -> Result<Option<u16>> {
     (!keys.is_empty()).then(|| common_slot(keys.iter().copied())).transpose()
 }
 
-/// Caches a script that another node will run. That node reports any error.
-pub(crate) fn cache<N: Node>(call: &Call<N>, source: &[u8]) {
-    drop(runner(call).load(source));
+/// Caches a script as `EVAL` would, and so only until newer ones need the room. Whoever runs the script reports any error.
+pub(crate) fn cache<N: Node>(call: &Call<N>, source: &[u8]) -> Result {
+    let (args, form) = ([b"EVAL", source, b"0"], Form { by_digest: false, read_only: false });
+    let prepared = Invocation::parse(&args).map(|invocation| runner(call).prepare(form, &invocation));
+    call.require_permit(matches!(prepared, Ok(Err(Failure::OverLimit))))
 }
 
 /// Caches the scripts of a `MULTI` that has failed. ioredis sends a script's source only once on each connection, even if
@@ -163,7 +177,16 @@ impl<'a, N: Node> Queued<'a, N> {
         self.host.drafts.get_mut().step = position;
         let script = script?;
         let invocation = Invocation::parse(args).expect("the request was parsed when it was prepared");
-        self.runner.run(script, &invocation, &self.host, keys, out)
+        self.host.run(&mut self.runner, script, &invocation, keys, out)
+    }
+
+    /// Why some of the scripts that have yet to run cannot.
+    pub(super) fn failures(&self) -> impl Iterator<Item = &Failure> {
+        self.scripts.as_slice().iter().filter_map(|(_, script)| script.as_ref().err())
+    }
+
+    pub(super) fn have_undone_pop(&self) -> bool {
+        self.host.has_undone_pop()
     }
 
     pub(super) fn have_popped(&self) -> bool {
@@ -196,6 +219,7 @@ struct Commands<'a, N> {
     observer: Option<Observer>,
     drafts: RefCell<Drafts>,
     has_popped: Cell<bool>,
+    is_stand_in: bool,
     /// Unless the user may do everything.
     user: Option<(Arc<Grant>, Permissions)>,
     generation: crate::Generation,
@@ -209,9 +233,33 @@ impl<'a, N: Node> Commands<'a, N> {
             observer: Observer::of(call),
             drafts: RefCell::default(),
             has_popped: Cell::new(false),
+            is_stand_in: call.routing.is_stand_in,
             user,
             generation: call.routing.generation,
         }
+    }
+
+    /// Runs a script. One that pops for a [forwarding node](stand_in) is then undone, as if it had passed its limit.
+    fn run(
+        &self,
+        runner: &mut Runner,
+        script: Prepared,
+        invocation: &Invocation,
+        keys: Option<edkv_script::Keys>,
+        out: &mut Writer,
+    ) -> Result<(), Failure> {
+        let Some(edkv_script::Keys { slot, transaction }) = keys else {
+            return runner.run(script, invocation, self, None, out);
+        };
+        let result = runner.run(script, invocation, self, Some(edkv_script::Keys { slot, transaction }), out);
+        if self.has_undone_pop() {
+            transaction.resume(Work::new(0), out);
+        }
+        result
+    }
+
+    fn has_undone_pop(&self) -> bool {
+        self.is_stand_in && self.has_popped.get() && !mutant::on("let-a-forwarded-script-pop")
     }
 
     fn denial(&self, command: &Command<N>, args: Args) -> Option<Denial> {

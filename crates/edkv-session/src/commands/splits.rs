@@ -3,41 +3,15 @@
 use std::ops::RangeInclusive;
 
 use edkv_core::lineage;
-use edkv_core::replica::{Now, Shard};
-use edkv_wire::{ErrorReply, feed_name, history_of_feed, slot};
+use edkv_core::replica::Shard;
+use edkv_wire::{ErrorReply, SLOTS, feed_name, history_of_feed, slot};
 
+use super::{before_finalizing, marks};
 use crate::dispatch::{Keys, route};
-use crate::{Args, Call, Command, Flags, Node, Result};
+use crate::{Args, Call, Caller, Command, Flags, Generation, Node, Result, bad_input};
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![Command::new("ed.slots", 2, Flags::DATA | Flags::NO_MULTI, tell_slots).keys(Keys::First)]
-}
-
-/// What one of our own clients knows of splits. It shows that by the command that it sends after `ED.HOLD 0`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Generation {
-    /// The client is not one of ours.
-    #[default]
-    None,
-    /// `ED.IDS`: it follows splits, but takes any new history for a recovery.
-    Ids,
-    /// `ED.ID`: it computes each shard's slots from the number of shards.
-    Id,
-    /// `ED.FAMILIES`: it knows that a receipt may cover a family.
-    Families,
-}
-
-impl Generation {
-    /// Whether the client may be given a receipt whose history [names a family](edkv_core::family::Coverage).
-    pub(crate) fn takes_any_history(self) -> bool {
-        matches!(self, Self::None | Self::Families)
-    }
-
-    /// Whether `key` only stands for the shard of the receipt that it comes with. Our clients make up a number for that,
-    /// by a map that may be older than a split.
-    pub(crate) fn is_made_up(self, key: &[u8]) -> bool {
-        self != Self::None && key.iter().all(u8::is_ascii_digit)
-    }
 }
 
 /// `ED.SLOTS key`: the key's shard, its first and last slot, and the names that its feed had before each split. Any node's
@@ -91,30 +65,88 @@ pub(super) fn enter_listed<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, write
     if has_unlisted_child(call, &shard) { Err(route::await_new_map(call, shard, slot)) } else { Ok(shard) }
 }
 
-/// Refuses a command on the whole of `shard`, if the client would take the shard for larger than it is.
-pub(crate) fn check_client<N: Node>(call: &Call<N>, shard: &Shard) -> Result<(), ErrorReply> {
-    let is_child = |shard| (0..shard).any(|other| call.node.descends_from(shard, other));
-    if call.routing.generation == Generation::Id
-        && (!shard.splits().is_empty() || is_child(call.node.slots().shard_count() - 1))
-    {
-        return Err(ErrorReply::Err("a shard has been split, and this client would miss a part; upgrade it".into()));
+/// Whether `key` is the name of the stream that `shard` has now, and so stands for exactly the shard's slots.
+pub(super) fn names_stream(key: &[u8], shard: &Shard) -> bool {
+    history_of_feed(key).is_some_and(|era| present_era(shard) == Some(era))
+}
+
+/// The name of the era that the stream of `shard` is in.
+pub(super) fn present_era(shard: &Shard) -> Option<u64> {
+    Some(lineage::eras(shard, shard.receipt_history()?).last()?.name)
+}
+
+/// What an `ED.SCAN` or an `ED.FEED` says that it covers.
+pub(super) struct Extent<'a> {
+    key: &'a [u8],
+    slots: Option<RangeInclusive<u16>>,
+}
+
+impl<'a> Extent<'a> {
+    /// `slots` is the word after `SLOTS`, such as `0-255`.
+    pub(super) fn parse(key: &'a [u8], slots: Option<&[u8]>) -> Result<Self> {
+        let parse = |word| {
+            let (first, last) = str::from_utf8(word).ok()?.split_once('-')?;
+            Some(first.parse().ok()?..=last.parse().ok().filter(|&last| last < SLOTS)?)
+        };
+        match slots.map(parse) {
+            Some(None) => Err(bad_input("give SLOTS a shard's first and last slot, such as 0-255")),
+            Some(Some(slots)) if !slots.contains(&slot(key)) => {
+                Err(bad_input(format!("the key is in slot {}, which is not among those SLOTS", slot(key))))
+            }
+            slots => Ok(Self { key, slots: slots.flatten() }),
+        }
+    }
+
+    /// Refuses the command, unless its client is known to mean exactly the slots that `shard` has.
+    pub(super) fn check<N: Node>(&self, call: &Call<N>, shard: &Shard) -> Result<(), ErrorReply> {
+        let own = slots_of(call.node, shard);
+        let is_exact = match &self.slots {
+            Some(slots) => *slots == own,
+            None if names_stream(self.key, shard) || call.routing.generation == Generation::Families => true,
+            None => {
+                call.caller.count_call_without_slots();
+                marks::kin_of(call.node, shard).is_none() || before_finalizing::may_omit_slots(call)
+            }
+        };
+        let (first, last) = own.into_inner();
+        let words = || {
+            format!(
+                "SPLIT the key's shard has the slots {first}-{last}; send this with SLOTS {first}-{last}, and again \
+                 for each other shard of the slots that you mean, which ED.SHARDS lists"
+            )
+        };
+        if is_exact { Ok(()) } else { Err(ErrorReply::Other(words().into())) }
+    }
+}
+
+/// Refuses a step of a scan that would miss the keys that a split has taken away since its last.
+pub(super) fn check_cursor(shard: &Shard, cursor: u64) -> Result<(), ErrorReply> {
+    if shard.may_predate_split(cursor) {
+        return Err(ErrorReply::Other("SPLIT the shard was split during this scan; scan each of its parts".into()));
     }
     Ok(())
 }
 
-fn present_era(shard: &Shard, now: Now) -> Option<u64> {
-    Some(lineage::eras(shard, shard.serving(now).ok()?.history).last()?.name)
-}
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
 
-/// Whether `key` is the name of the stream that `shard` has now, and so stands for exactly the shard's slots.
-pub(super) fn names_stream(key: &[u8], shard: &Shard, now: Now) -> bool {
-    history_of_feed(key).is_some_and(|era| present_era(shard, now) == Some(era))
-}
+    use super::*;
 
-/// Refuses a step of `ED.SCAN` whose scan would miss the keys that a split has taken away.
-pub(super) fn check_scan<N: Node>(call: &Call<N>, shard: &Shard, cursor: u64) -> Result<(), ErrorReply> {
-    if shard.may_predate_split(cursor) {
-        return Err(ErrorReply::Other("SPLIT the shard was split during this scan; scan each of its parts".into()));
+    proptest! {
+        #![proptest_config(edkv_seeds::properties!())]
+        #[test]
+        fn a_range_is_accepted_exactly_if_it_is_of_slots_and_has_the_key(key: Vec<u8>, first in 0..SLOTS, last in 0..2 * SLOTS) {
+            let parsed = Extent::parse(&key, Some(format!("{first}-{last}").as_bytes())).ok().map(|it| it.slots);
+            let is_right = last < SLOTS && (first..=last).contains(&slot(&key));
+            prop_assert_eq!(parsed, is_right.then_some(Some(first..=last)));
+        }
+
+        #[test]
+        fn a_word_with_a_stray_byte_is_no_range(at in 0..8_usize, stray in prop_oneof![0..b'+', b':'..]) {
+            let mut word = b"0-16383".to_vec();
+            word.insert(at, stray);
+            prop_assert!(Extent::parse(b"key", Some(&word)).is_err());
+        }
     }
-    check_client(call, shard)
 }

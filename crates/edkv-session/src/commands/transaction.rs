@@ -7,19 +7,18 @@
 use std::time::Duration;
 
 use ed_raft::{Refusal, Term, Time};
-use edkv_core::family::Coverage;
 use edkv_core::replica::{
-    Action, Awaited, Blank, DataCommand, DurabilityQuery, Heir, Inheritance, Interpreter, Outcome, Program, Shard,
-    SlotWatch, Step, Steps, Wait,
+    Action, Awaited, Blank, DurabilityQuery, Heir, Inheritance, Interpreter, Outcome, Program, Shard, SlotWatch, Step,
+    Steps, Wait,
 };
 use edkv_store::{Watch, Work};
-use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt};
+use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES};
 
 use super::data::{common_slot, cross_slot, slot_of, with_receipt, without_durable};
-use super::marks::{self, Stamp};
 use super::scripts::{self, Queued};
 use super::withheld::{Answer, conclude, is_pop, note_pop};
-use crate::dispatch::{self, Dialect, FirstKey, Handler, Keys, route};
+use super::{marks, once};
+use crate::dispatch::{self, FirstKey, Handler, Keys, route};
 use crate::push::publishing::{is_publish, with_drafts};
 use crate::{Args, BRIEF_HOLD, Call, Caller, Command, Flags, Node, Result, Stop, bad_input, forwarding};
 
@@ -338,6 +337,7 @@ fn check_for_queue<N: Node>(
         Handler::Data(data) => (Action::Run(data), Some(slot_of(data, args, key)?)),
         Handler::Script(_) => (Action::Script, scripts::declared_slot(args)?),
         Handler::Mark => (Action::Mark, Some(marks::parse(args)?.0)),
+        Handler::Function(_) if command.name == once::NAME => (once::check_for_queue(args)?, None),
         Handler::Function(_) if is_publish(command.name) => {
             call.transaction.messages += 1;
             if call.transaction.messages > MAX_MESSAGES {
@@ -397,20 +397,19 @@ fn run_queued<N: Node>(call: &mut Call<N>) -> Result {
         Err(cross_slot())
     } else {
         let gaps = call.replies.gaps().end;
-        let outcome = run_steps(call, &steps);
+        let outcome = once::around_transaction(call, &steps, |call| run_steps(call, &steps));
         // A reply that waits can still become an error.
         call.transaction.may_discard = outcome.is_err() || call.replies.gaps().end > gaps;
         outcome
     };
     call.transaction.queued = steps;
-    call.transaction.is_open = match &outcome {
-        Err(Stop::Suspend(_)) => true,
-        // `forwarding::around` ends the transaction, once it has decided whether to forward it.
-        Err(Stop::Error(error)) => matches!(**error, ErrorReply::Moved { .. }) && call.routing.forwarding.is_some(),
-        Ok(()) => false,
-    };
+    call.transaction.is_open = matches!(outcome, Err(Stop::Suspend(_) | Stop::Forward));
     if !call.transaction.is_open {
+        // A doubt outlasts a forwarded transaction's deadline. The transaction comes again, and must not begin its wait anew.
+        let is_refused = matches!(&outcome, Err(Stop::Error(error)) if error.is_refusal());
+        let judged_at = call.transaction.judged_at.filter(|_| is_refused && call.routing.is_stand_in);
         call.transaction.end(call.node);
+        call.transaction.judged_at = judged_at;
     }
     outcome
 }
@@ -418,12 +417,12 @@ fn run_queued<N: Node>(call: &mut Call<N>) -> Result {
 fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
     call.require_permit(call.transaction.keyless > MOST_LIGHT_KEYLESS || call.transaction.watch_work.should_pause())?;
     let mut scripts = Queued::prepare(call, steps)?;
+    marks::check_queued(call, steps)?;
+    once::note_unknown_script(call, || scripts.failures().any(scripts::is_unknown));
     let Some(slot) = call.transaction.slot else { return run_without_keys(call, steps, scripts) };
 
     let (start, refusals, mut blanks) = (call.out().len(), call.routing.batch.refusals(), Vec::new());
-    let mut stamps = Stamps::default();
-    let prepared = Stamps::prepare(call, slot, steps).map(|it| stamps = it);
-    let stop = match prepared.and_then(|()| serve(call, slot, steps, &mut scripts, &mut blanks)) {
+    let stop = match serve(call, slot, steps, &mut scripts, &mut blanks) {
         // A library sends a refused transaction again, but not its `WATCH`, and it would then commit unchecked.
         Err(Stop::Error(_)) if !call.transaction.watches.is_empty() => {
             call.routing.batch.forget_refusals_after(refusals);
@@ -431,10 +430,14 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
             return Ok(());
         }
         Err(stop) => return Err(stop),
+        Ok(_) if scripts.have_undone_pop() => return Err(forwarding::stand_in::refuse_pop(call, slot)),
         Ok(Outcome::Done) => {
             call.caller.count_lookups(call.ran.lookups);
             call.pushes.outbox.drafts = scripts.take_drafts();
-            fill_blanks(call, start, steps, &blanks, stamps);
+            fill_blanks(call, start, steps, &blanks);
+            if call.routing.is_stand_in {
+                forwarding::stand_in::add_prelude(call, start);
+            }
             let pops = |step: Step| matches!(step.action, Action::Run(command) if is_pop(command.spec.name));
             note_pop(call, || scripts.have_popped() || steps.iter().any(pops));
             // A command without a key may have done anything, and a watched transaction must never be refused.
@@ -449,55 +452,10 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
     // A transaction can fail as a whole because of what it found, such as a key's size. Its mark is then still due.
     let Stop::Error(error) = stop else { return Err(stop) };
     let has_mark = steps.iter().any(|step| matches!(step.action, Action::Mark));
-    let error = if has_mark { with_receipt(*error, stamps.receipts(call).1).into() } else { error };
+    let error =
+        if has_mark { with_receipt(*error, marks::receipts_of_transaction(call, steps).1).into() } else { error };
     let is_watched = !call.transaction.watches.is_empty();
     conclude(call, slot, if is_watched { Answer::FinalError(error) } else { Answer::Error(error) })
-}
-
-/// Whether the transaction gives a receipt. `SHARD` in any of its marks holds for all its receipts.
-fn needs_stamp(steps: &Steps) -> bool {
-    let gives_one =
-        |step: Step| matches!(step.action, Action::Mark | Action::Run(DataCommand { has_receipt: true, .. }));
-    steps.iter().any(gives_one)
-        && !steps.iter().any(|step| matches!(step.action, Action::Mark) && step.args().len() > 2)
-}
-
-/// The first mark of a transaction that has no plain command with a key. Nothing shows that the mark's key is whole. Beside
-/// such a command, a key that [lacks its prefix](super::prefixes) would be of another slot.
-fn lone_mark<'a, N: Node>(call: &Call<N>, steps: &'a Steps) -> Option<Step<'a>> {
-    let first = steps.iter().find(|step| matches!(step.action, Action::Mark))?;
-    let is_lone = steps.iter().all(|step| match step.action {
-        Action::Mark | Action::Skip => true,
-        Action::Run(data) => {
-            data.has_receipt || data.spec.name.starts_with("ed.") || data.spec.keys(&step.args()).next().is_none()
-        }
-        Action::Script => matches!(scripts::declared_slot(&step.args()), Ok(None)),
-    });
-    let is_of_library = call.routing.dialect != Dialect::Edkv && !call.is_on_replica();
-    (is_lone && is_of_library && needs_stamp(steps)).then_some(first)
-}
-
-/// What a transaction's receipts cover, apart from its shard.
-#[derive(Clone, Copy, Default)]
-struct Stamps {
-    of_commands: Option<Stamp>,
-    /// A [lone mark](lone_mark) covers as much as one outside `MULTI`.
-    of_marks: Option<Coverage>,
-}
-
-impl Stamps {
-    fn prepare<N: Node>(call: &mut Call<N>, slot: u16, steps: &Steps) -> Result<Self> {
-        let mark = lone_mark(call, steps).map(|step| marks::take(call, &step.args(), true)).transpose()?;
-        let of_commands = needs_stamp(steps).then(|| Stamp::prepare(call, slot)).transpose()?;
-        Ok(Self { of_commands, of_marks: mark.and_then(|(_, coverage)| coverage) })
-    }
-
-    /// The receipt that the client is given for a data command, and for a mark.
-    fn receipts<N: Node>(self, call: &mut Call<N>) -> (Receipt, Receipt) {
-        let (ran, mut shown) = (call.ran, call.ran);
-        shown.receipt = self.of_commands.map_or(ran.receipt, |it| it.on(call, ran.receipt));
-        (shown.receipt, self.of_marks.map_or(shown.mark(), |it| it.at(ran.mark(), &[])))
-    }
 }
 
 /// Runs a transaction that needs no shard.
@@ -574,7 +532,9 @@ fn check_other_watches<N: Node>(
     steps: &Steps,
 ) -> Result<Inheritance> {
     let (now, held_until) = (call.now, route::held_until(call));
-    if !call.routing.dialect.may_orphan_watches() || call.is_on_replica() || !shard.is_serving(now) {
+    // A transaction with an id has no watch, and its repeat must get the first reply.
+    let has_no_watch = !call.routing.dialect.may_orphan_watches() || call.routing.once.is_some();
+    if has_no_watch || call.is_on_replica() || !shard.is_serving(now) {
         return Ok(Inheritance::None);
     }
     let Transaction { heir, watches, judged_at, .. } = &mut *call.transaction;
@@ -598,7 +558,7 @@ fn check_other_watches<N: Node>(
 }
 
 /// Completes the reply that begins at `start`, now that the shard's lock is free and the receipt is known.
-fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks: &[Blank], stamps: Stamps) {
+fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks: &[Blank]) {
     if blanks.is_empty() {
         return;
     }
@@ -607,14 +567,14 @@ fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks:
         return call.out().append(&reply);
     }
     let (reply, mut copied, ran) = (reply.as_bytes(), 0, call.ran);
-    let (receipt, mark) = stamps.receipts(call);
+    let (receipt, mark) = marks::receipts_of_transaction(call, steps);
     for &Blank { offset, step } in blanks {
         call.out().raw(&reply[copied..offset - start]);
         copied = offset - start;
         match steps.at(step).action {
             Action::Run(_) => call.out().receipt(receipt),
             Action::Mark => call.out().receipt(mark),
-            Action::Script => unreachable!("a script writes its own reply"),
+            Action::Script | Action::Once => unreachable!("it writes its own reply"),
             Action::Skip => run_keyless(call, steps.at(step), step),
         }
     }
@@ -638,7 +598,7 @@ fn run_keyless<N: Node>(call: &mut Call<N>, step: Step, position: usize) {
     match dispatch::run(call, command, &args, None) {
         Ok(()) => {}
         Err(Stop::Error(error)) => call.out().error(error),
-        Err(Stop::Suspend(_)) => {
+        Err(_) => {
             *call.progress = None;
             call.out().error(match command.name {
                 "auth" | "hello" => "ERR this host has sent too many wrong passwords to log in inside a MULTI",

@@ -35,6 +35,8 @@ pub(crate) struct WithheldRead {
     answer: Result<Writer, Box<ErrorReply>>,
     slot: u16,
     receipt: Receipt,
+    /// The wait for `receipt`. A command on whole shards has none, and asks each what it needs.
+    wait: Option<Wait>,
     /// Those of other shards, which are awaited afterwards.
     more_receipts: Vec<Receipt>,
     /// False for a flush, the only write that is suspended.
@@ -94,14 +96,15 @@ fn withhold<N: Node>(call: &mut Call<N>, slot: u16, receipt: Receipt, why: Withh
         }
     };
     let (more_receipts, deadline) = (Vec::new(), deadline(call));
-    poll(
-        call,
-        Box::new(WithheldRead { answer, slot, receipt, more_receipts, may_run_again: true, deadline, blocked: None }),
-    )
+    let wait = Some(Wait::with_proof(DurabilityQuery::Durable(receipt), call.ran.proof));
+    let read =
+        WithheldRead { answer, slot, receipt, wait, more_receipts, may_run_again: true, deadline, blocked: None };
+    poll(call, Box::new(read))
 }
 
 fn deadline<N: Node>(call: &Call<N>) -> Time {
-    route::held_until(call).max(call.now.time + DEFAULT_TIMEOUT)
+    let (now, budget) = (call.now.time, call.budget());
+    budget.end_of_wait(now, budget.held_until.max(now + DEFAULT_TIMEOUT))
 }
 
 /// Notes what the running command has seen of a whole shard. That covers what it saw there before.
@@ -123,7 +126,9 @@ pub fn conclude_on_shards<N: Node>(call: &mut Call<N>, write: impl FnOnce(&mut C
     };
     let slot = call.node.first_slot(receipt.shard);
     let (may_run_again, deadline) = (call.command.is_none_or(|it| !it.has(Flags::WRITE)), deadline(call));
-    poll(call, Box::new(WithheldRead { answer, slot, receipt, more_receipts, may_run_again, deadline, blocked: None }))
+    let read =
+        WithheldRead { answer, slot, receipt, wait: None, more_receipts, may_run_again, deadline, blocked: None };
+    poll(call, Box::new(read))
 }
 
 /// Continues the suspended command, whose progress is [`Progress::Withheld`].
@@ -141,7 +146,7 @@ pub(crate) fn resume<N: Node>(call: &mut Call<N>) -> Result {
 /// Gives the answer if it is durable. A command that is suspended with no progress runs again.
 fn poll<N: Node>(call: &mut Call<N>, mut read: Box<WithheldRead>) -> Result {
     loop {
-        match ask(call, &read) {
+        match ask(call, &mut read) {
             Ok(()) => {}
             Err(stop @ Stop::Suspend(Suspended::OnShard { .. })) => {
                 *call.progress = Some(Progress::Withheld(read));
@@ -159,26 +164,30 @@ fn poll<N: Node>(call: &mut Call<N>, mut read: Box<WithheldRead>) -> Result {
         (read.slot, read.receipt) = (call.node.first_slot(next.shard), next);
     }
     // The wait must not use up the time for which later commands may be held by a refusal.
-    call.routing.batch.restart_clock(call.now.time);
+    call.routing.batch.restart_hold(call.now.time);
     read.answer.map(|reply| call.out().append(&reply)).map_err(Stop::Error)
 }
 
 /// Succeeds if the first receipt of `read` is durable.
-fn ask<N: Node>(call: &mut Call<N>, read: &WithheldRead) -> Result {
+fn ask<N: Node>(call: &mut Call<N>, read: &mut WithheldRead) -> Result {
     let run_again = Err(Stop::Suspend(Suspended::Yielding));
     let Some(mut shard) = call.node.lock(read.receipt.shard) else { return run_again };
-    let (mut wait, now) = (Wait::new(DurabilityQuery::Durable(read.receipt)), call.now);
-    match shard.ask(now, &mut wait) {
+    let mut of_scan = Wait::with_proof(DurabilityQuery::Durable(read.receipt), shard.proof_for_scans());
+    let (wait, now) = (read.wait.as_mut().unwrap_or(&mut of_scan), call.now);
+    match shard.ask(now, wait) {
         Ok(Some(DurabilityResult::Durable(_))) => Ok(()),
         Ok(None) if shard.is_serving(now) && now.time < read.deadline => {
             // The end of a lease wakes nobody.
             let until = read.deadline.min(now.time + BRIEF_HOLD);
-            Err(route::suspend(call, &mut shard, Awaited::Durability(wait), until))
+            Err(route::suspend(call, &mut shard, Awaited::Durability(*wait), until))
         }
         Ok(None) if shard.is_serving(now) => {
+            let why = match shard.is_remote() {
+                true => "the standby has not confirmed what this command read",
+                false => "no majority has confirmed what this command read",
+            };
             drop(shard);
             route::refuse(call, read.slot, Refusal::WindowFull);
-            let why = "no majority has confirmed what this command read";
             Err(call.routing.dialect.not_now(route::refusal_text(read.receipt.shard, why)).into())
         }
         _ if mutant::on("show-what-a-deposed-leader-read") => Ok(()),

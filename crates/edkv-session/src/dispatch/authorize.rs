@@ -38,7 +38,7 @@ pub(super) fn audited<N: Node>(call: &mut Call<N>, name: &'static str, function:
     match &outcome {
         Ok(()) => call.caller.audit(name, Audited::Done),
         Err(Stop::Error(error)) => call.caller.audit(name, Audited::Failed(error)),
-        Err(Stop::Suspend(_)) => {}
+        Err(_) => {}
     }
     outcome
 }

@@ -65,7 +65,7 @@ impl Dialect {
     }
 
     /// Redis writes an IPv6 address without brackets. Our clients compare the address with `ED.NODES`'s.
-    pub(super) fn spell(self, address: String) -> String {
+    pub(crate) fn spell(self, address: String) -> String {
         if self == Self::Edkv { address } else { address.replace(['[', ']'], "") }
     }
 }

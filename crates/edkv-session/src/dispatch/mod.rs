@@ -2,17 +2,17 @@
 
 mod authorize;
 mod batch;
+pub(crate) mod budget;
+mod decision;
 mod dialect;
-pub(crate) mod library;
+mod facts;
 mod lookahead;
 mod refusals;
 pub(crate) mod route;
 mod spelling;
+mod standing;
 mod streak;
 mod table;
-mod unseen;
-
-use std::time::Duration;
 
 use edkv_store::fits_arity;
 use edkv_wire::ErrorReply;
@@ -21,7 +21,6 @@ pub use self::authorize::as_admin;
 use self::authorize::{audited, authorize};
 pub use self::dialect::BRIEF_HOLD;
 pub(crate) use self::dialect::Dialect;
-pub use self::library::Greeting;
 pub(crate) use self::lookahead::{FirstKey, Parsed};
 pub use self::lookahead::{Lookahead, Part, Requests};
 pub(crate) use self::route::Routing;
@@ -49,6 +48,7 @@ pub(crate) fn dispatch<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed
         Ok(()) => call.caller.count_call(),
         Err(Stop::Error(error)) => fail(call, *error),
         Err(Stop::Suspend(suspended)) => return Err(suspended),
+        Err(Stop::Forward) => unreachable!("`forwarding::around` has forwarded it"),
     }
     Ok(())
 }
@@ -91,33 +91,12 @@ fn admit<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result
             _ => Ok(()),
         });
     verdict.map_err(|error| reject(call, args, error))?;
-    let may_write = command.has(Flags::WRITE) || matches!(command.handler, Handler::Script(form) if !form.read_only);
-    // An import may have begun since the writes were queued.
-    let may_write = may_write || (call.transaction.may_write() && command.name == "exec");
-    if may_write && !call.caller.announce_write(command.name).map_err(|stop| reject_if_error(call, args, stop))? {
-        return Err(try_again_soon(call));
-    }
     Ok(command)
-}
-
-#[cold]
-fn reject_if_error<N: Node>(call: &mut Call<N>, args: Args, stop: Stop) -> Stop {
-    match stop {
-        Stop::Error(error) => reject(call, args, *error).into(),
-        Stop::Suspend(_) => stop,
-    }
-}
-
-#[cold]
-fn try_again_soon<N: Node>(call: &mut Call<N>) -> Stop {
-    call.streak.end();
-    let has_timer = call.node.wake_after(Duration::from_millis(1), call.wakeups.for_suspended());
-    Stop::Suspend(if has_timer { Suspended::OnErrands } else { Suspended::Yielding })
 }
 
 #[inline(always)]
 fn run_or_queue<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args, request: &Parsed<N>) -> Result {
-    call.routing.prefixes.note(command, args);
+    crate::commands::own_clients::check(call, command)?;
     if call.transaction.is_open() && !command.has(Flags::IMMEDIATE) {
         transaction::enqueue(call, command, args, request.key.as_ref())
     } else if matches!(call.progress, Some(Progress::Withheld(_))) {
@@ -132,6 +111,9 @@ fn fail<N: Node>(call: &mut Call<N>, error: ErrorReply) {
     call.streak.end();
     call.drop_progress();
     call.caller.count_error(call.command.map(|command| command.name), &error);
+    // A refused transaction has applied nothing, so it may be sent again.
+    let is_of_transaction = call.transaction.is_open() || call.command_name() == "exec";
+    let error = if is_of_transaction { error } else { call.routing.unless_it_repeats_its_pipeline(error) };
     call.out().error(error);
 }
 

@@ -1,43 +1,52 @@
-//! Takes a command to its shard. If the shard refuses, the command is held and tried again here, until the shard serves
-//! or another node is the likely leader (`MOVED`). At the limit of the client's [`Dialect`], the command is refused.
+//! Takes a command to its shard. If the shard cannot serve it, [`decide`] says whether the command is held and tried again
+//! here, forwarded, or refused.
 
 use std::task::Waker;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Refusal, Time};
+use ed_raft::{Refusal, Time};
 use edkv_core::flow::WriteRate;
 use edkv_core::flow::tuning::LONGEST_THROTTLE;
-use edkv_core::replica::{Awaited, Now, Outcome, Program, Request, Shard, Unserved};
+use edkv_core::replica::{Awaited, DataCommand, Now, Once, Outcome, Program, Request, Shard, Unserved};
 use edkv_wire::{ErrorReply, Receipt, SlotMap};
 
 use super::batch::Batch;
-use super::library::{Library, USUAL_HOLD};
-pub(crate) use super::refusals::{
-    ask, check_order, is_refusal_text, redirect, refusal_text, refuse, reply, reply_without_guess,
-};
-use super::refusals::{
-    check_batch, follows_unseen_refusal, is_routed_by_key, note_missed_deadline, note_refusal, send_back,
-};
+use super::decision::{Cause, decide};
+pub(crate) use super::decision::{Decision, ask, no_result_yet, plain_refusal, refusal_text};
+pub(crate) use super::facts::HeldWait;
+use super::facts::gather;
+pub(crate) use super::refusals::{check_order, redirect, refuse, reply};
+use super::refusals::{follows_unseen_refusal, may_be_sent_back, note_missed_deadline, note_refusal, send_back};
 use super::{BRIEF_HOLD, Dialect, Lull};
 use crate::commands::feed::Following;
 use crate::commands::replica::{self, Reader};
-use crate::{Call, Caller, Node, Result, Stop, Suspended};
+use crate::commands::withheld::is_pop;
+use crate::libraries::Library;
+use crate::{Args, Call, Caller, Node, Result, Stop, Suspended};
 
 /// How soon a command first looks again whether the node has heard of a split. No placement wakes it.
 const SPLIT_POLL: Duration = Duration::from_millis(1);
 
-/// Why a write is refused after its `ED.DEADLINE`. A forwarding node knows the refusal by these words.
+/// Why a write is refused after its `ED.DEADLINE`. A forwarding node of 0.1.0 knows the refusal by these words.
 pub(crate) const PAST_DEADLINE: &str = "the write came after its deadline";
 
 /// What a session remembers of its commands' ways to their shards.
 #[derive(Default)]
 pub(crate) struct Routing {
     pub(crate) dialect: Dialect,
-    pub(crate) library: Library,
+    pub(crate) library: &'static Library,
     pub(crate) batch: Batch,
     /// `Some` once the client has shown a library that [is forwarded](Library::is_forwarded), or may be phpredis.
     pub(crate) forwarding: Option<Box<crate::forwarding::Forwarding>>,
+    /// The client is another node, for whose client this session [stands in](crate::forwarding::stand_in).
+    pub(crate) is_stand_in: bool,
+    /// That node has no replica of the shard, so it cannot publish sharded messages.
+    pub(crate) keeps_sharded: bool,
     pub(crate) write_rate: WriteRate,
+    /// In whose name the connection writes.
+    pub(crate) link: edkv_core::standby::Writer,
+    /// `Some` while a write that is safe to repeat runs.
+    pub(crate) once: Option<Box<Once>>,
     /// Whether a write has come since the host last asked.
     pub(crate) has_written: bool,
     /// The shard of the latest command on keys.
@@ -59,7 +68,14 @@ pub(crate) struct Routing {
     /// The map by which the running command has listed the node's shards.
     pub(crate) listed_by: Option<SlotMap>,
     pub(crate) generation: crate::Generation,
-    pub(crate) prefixes: crate::commands::prefixes::Evidence,
+}
+
+impl Routing {
+    /// The reply `error`, unless the library would answer that by sending the applied writes of its pipeline again.
+    pub(crate) fn unless_it_repeats_its_pipeline(&self, error: ErrorReply) -> ErrorReply {
+        let repeats = self.library.repeats_after_clusterdown && self.dialect == Dialect::Redis && !self.batch.is_lone();
+        if repeats && matches!(error, ErrorReply::ClusterDown(_)) { self.library.never_retried(&error) } else { error }
+    }
 }
 
 /// Runs `program` on the shard of `slot`, within the running command's work limit.
@@ -91,19 +107,16 @@ pub(crate) fn serve_at<N: Node, const IS_ON_REPLICA: bool>(
     } else {
         return Err(lacks_replica(call, slot));
     };
-    if !shard.owns(slot) {
-        return Err(await_new_map(call, shard, slot));
+    let one = if let Program::One(command, args, _) = program { Some((command, args)) } else { None };
+    if let Some(why) = hindrance(call, &shard, slot, writes, one) {
+        return Err(turn_away(call, shard, slot, why));
     }
-    if writes && let Some(why) = too_late(call.caller, &shard) {
-        return Err(refuse_late(call, shard, slot, why));
-    }
-    let is_one = matches!(program, Program::One(..));
     let outcome = match IS_ON_REPLICA {
         true => replica::run_on(call, &mut shard, writes, program),
         false => run_as_leader(call, &mut shard, writes, program),
     };
     match outcome {
-        Ok(Outcome::Done) if is_one => {
+        Ok(Outcome::Done) if one.is_some() => {
             call.streak.pass_on(shard, &call.ran);
             Ok(Outcome::Done)
         }
@@ -136,9 +149,19 @@ fn run_as_leader<N: Node>(
     let (work, writer) = (call.work(), writes.then_some(&mut call.routing.write_rate));
     let mut user = call.user.grant.actor();
     // A replica may have redirected this read, and the library does not tell its caller.
-    user.is_durable |= call.routing.is_readonly && (!writes || program.only_reads());
-    let request = Request { program, work, writer, user, ran: &mut call.ran };
-    shard.serve(call.now, request, call.replies.tail())
+    let is_readonly = call.routing.is_readonly && (!writes || program.only_reads());
+    // Like a replica's reads, those of plain keys wait only for this region.
+    let waits_in_region = is_readonly && shard.is_remote();
+    user.is_durable |= is_readonly && !waits_in_region;
+    let request = Request { program, work, writer, user, link: call.routing.link, ran: &mut call.ran };
+    let outcome = match &call.routing.once {
+        None => shard.serve(call.now, request, call.replies.tail()),
+        Some(once) => once.serve(shard, call.now, request, call.replies.tail()),
+    };
+    if waits_in_region && outcome.is_ok() {
+        shard.withhold_until_committed(&mut call.ran);
+    }
+    outcome
 }
 
 /// Runs `read` on the shard of `slot`, for a command that the store does not run.
@@ -175,13 +198,10 @@ pub(crate) fn enter<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, writes: bool
         call.node.lock(number)
     };
     let Some(shard) = shard else { return Err(lacks_replica(call, slot)) };
-    if !shard.owns(slot) {
-        return Err(await_new_map(call, shard, slot));
+    match hindrance(call, &shard, slot, writes, None) {
+        Some(why) => Err(turn_away(call, shard, slot, why)),
+        None => Ok(shard),
     }
-    if writes && let Some(why) = too_late(call.caller, &shard) {
-        return Err(refuse_late(call, shard, slot, why));
-    }
-    Ok(shard)
 }
 
 /// Fails if the command would overtake one that shard `number` has refused.
@@ -189,16 +209,13 @@ pub(crate) fn enter<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, writes: bool
 fn approach<N: Node>(call: &mut Call<N>, slot: u16, number: u32, writes: bool) -> Result {
     call.routing.last_shard = Some(number);
     call.routing.has_written |= writes;
-    if call.routing.batch.has_refusals() {
-        check_batch(call, slot, writes)?;
-    }
-    if !call.routing.batch.unseen.is_empty() && follows_unseen_refusal(call, slot) {
+    if !call.routing.batch.standing.is_empty() && follows_unseen_refusal(call, slot, writes)? {
         return Err(keep_behind(call, slot, number));
     }
     Ok(())
 }
 
-/// Holds or redirects a command like any other, but [sends it back](super::unseen) where it would have been served.
+/// Holds or redirects a command like any other, but [sends it back](send_back) where it would have been served.
 #[cold]
 fn keep_behind<N: Node>(call: &mut Call<N>, slot: u16, number: u32) -> Stop {
     call.streak.end();
@@ -213,33 +230,16 @@ fn keep_behind<N: Node>(call: &mut Call<N>, slot: u16, number: u32) -> Stop {
 /// Holds or redirects a command for a shard of which this node has no replica, or has yet to load it.
 #[cold]
 fn lacks_replica<N: Node>(call: &mut Call<N>, slot: u16) -> Stop {
-    let (number, since, now) = (call.node.shard_of(slot), began(call), call.now.time);
-    let is_held = call.routing.library.retries_one_by_one()
-        && !call.is_on_replica()
-        && now < held_until(call)
-        && !leads_on(call, number, since, &reply(call, slot, Refusal::NotLeader(None)))
-        && call.node.wake_after(next_look(since, now) - now, call.wakeups.for_suspended());
-    if is_held { Stop::Suspend(Suspended::OnErrands) } else { refuse(call, slot, Refusal::NotLeader(None)) }
-}
-
-/// Whether `reply` takes a library's command, held `since` then, nearer to the leader of shard `number`. A follower names a
-/// dead leader until its lease ends, and a library that finds nobody there sends each command to a random node.
-fn leads_on<N: Node>(call: &Call<N>, number: u32, since: Time, reply: &ErrorReply) -> bool {
-    let leader = || call.node.redirection(number, call.now);
-    let is_dead = || matches!(leader(), Refusal::NotLeader(Some(leader)) if call.node.has_died(leader));
-    let held_for = call.now.time - since;
-    // The library sees its leader go before this node does, and asks a random node. It always does that for an `ED.` command.
-    if call.routing.library.scatters_after_a_dead_end()
-        && held_for < BRIEF_HOLD
-        && call.command.is_some_and(|command| !command.name.starts_with("ed."))
-        && call.node.led_elsewhere_since(number, call.now) < Some(since)
-    {
-        return false;
+    let (decision, now) = (decide(&gather(call, slot, Cause::NoReplica, None)), call.now.time);
+    match decision {
+        Decision::Hold
+            if call.node.wake_after(next_look(call.held_since(), now) - now, call.wakeups.for_suspended()) =>
+        {
+            Stop::Suspend(Suspended::OnErrands)
+        }
+        Decision::Hold => refuse(call, slot, Refusal::NotLeader(None)),
+        ended => end(call, slot, ended),
     }
-    let own = || call.node.own_address(number).map(|it| call.routing.dialect.spell(it));
-    // A leader that has not been replaced by then is alive, and refuses only this node's connections.
-    matches!(reply, ErrorReply::Moved { address, .. } if Some(address) != own().as_ref())
-        && (held_for >= USUAL_HOLD || !is_dead())
 }
 
 /// Holds a command whose shard has been split, until the node's map has the new shard.
@@ -247,12 +247,8 @@ fn leads_on<N: Node>(call: &Call<N>, number: u32, since: Time, reply: &ErrorRepl
 pub(crate) fn await_new_map<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u16) -> Stop {
     shard.end_key_wait(call.caller.id());
     if call.now.time < held_until(call) {
-        return suspend(
-            call,
-            &mut shard,
-            Awaited::Deadline,
-            next_look(began(call), call.now.time).min(held_until(call)),
-        );
+        let until = next_look(call.held_since(), call.now.time).min(held_until(call));
+        return suspend(call, &mut shard, Awaited::Deadline, until);
     }
     drop(shard);
     refuse(call, slot, Refusal::Settling)
@@ -263,31 +259,89 @@ pub(crate) fn next_look(since: Time, now: Time) -> Time {
     now + ((now - since) / 8).clamp(SPLIT_POLL, BRIEF_HOLD)
 }
 
-/// Why a write must not land any more.
-enum Late {
+/// Why a command must not run, whatever its shard would say.
+enum Hindrance {
+    /// The shard no longer owns the slot.
+    Split,
     GivenUp,
     PastDeadline,
+    /// The client may give the write up before its reply comes, and then send it again or miss its job.
+    OutOfBudget,
 }
 
+/// `one` is the running command, unless that is a script or a transaction, or may block.
 #[inline(always)]
-fn too_late(caller: &mut impl Caller, shard: &Shard) -> Option<Late> {
-    if caller.may_have_given_up(shard) {
-        Some(Late::GivenUp)
+fn hindrance<N: Node>(
+    call: &mut Call<N>,
+    shard: &Shard,
+    slot: u16,
+    writes: bool,
+    one: Option<(DataCommand, Args)>,
+) -> Option<Hindrance> {
+    if !shard.owns(slot) {
+        Some(Hindrance::Split)
+    } else if !writes {
+        None
+    } else if call.caller.may_have_given_up(shard) {
+        Some(Hindrance::GivenUp)
+    } else if call.caller.is_past_deadline() {
+        Some(Hindrance::PastDeadline)
     } else {
-        caller.is_past_deadline().then_some(Late::PastDeadline)
+        (call.routing.batch.has_waited && is_out_of_budget(call, shard, one)).then_some(Hindrance::OutOfBudget)
     }
 }
 
+/// Whether the shard would take the running write although it is overdue, or may have to wait for durability with under half
+/// of its budget left.
 #[cold]
-fn refuse_late<N: Node>(call: &mut Call<N>, shard: N::Locked<'_>, slot: u16, why: Late) -> Stop {
+fn is_out_of_budget<N: Node>(call: &Call<N>, shard: &Shard, one: Option<(DataCommand, Args)>) -> bool {
+    let (budget, now) = (call.budget(), call.now);
+    budget.is_half_spent(now.time)
+        && !call.is_silent()
+        && shard.writable(now).is_ok()
+        && (budget.is_overdue(now.time) || may_wait_for_durability(call, shard, one))
+}
+
+/// Whether the reply to the running write may be withheld. `one` is that write, unless it is a script or a transaction.
+pub(crate) fn may_wait_for_durability<N: Node>(
+    call: &Call<N>,
+    shard: &Shard,
+    one: Option<(DataCommand, Args)>,
+) -> bool {
+    let (store, user) = (shard.store(), call.user.grant.actor());
+    let has_durable_key = || match one {
+        // A command with a receipt may have said `DURABLE`.
+        Some((command, args)) => {
+            command.has_receipt || command.spec.keys(args).any(|key| store.is_durable_key(key) || store.is_hidden(key))
+        }
+        None => store.has_durable_keys() || store.has_hidden_keys(),
+    };
+    user.is_durable || store.has_durable_user(user.name) || has_durable_key()
+}
+
+/// Refuses a write so that the library sends it again at once, with a new budget. Call with no shard locked.
+#[cold]
+pub(crate) fn ask_for_retry<N: Node>(call: &mut Call<N>, slot: u16) -> Stop {
+    if may_be_sent_back(call) { send_back(call, slot).into() } else { refuse(call, slot, Refusal::Settling) }
+}
+
+#[cold]
+fn turn_away<N: Node>(call: &mut Call<N>, shard: N::Locked<'_>, slot: u16, why: Hindrance) -> Stop {
+    if matches!(why, Hindrance::Split) {
+        return await_new_map(call, shard, slot);
+    }
     let number = shard.number();
     drop(shard);
     match why {
-        Late::GivenUp => refuse(call, slot, Refusal::Settling),
-        Late::PastDeadline => {
+        Hindrance::PastDeadline => {
             note_missed_deadline(call, slot);
             ErrorReply::TryAgain(refusal_text(number, PAST_DEADLINE).into()).into()
         }
+        Hindrance::OutOfBudget if may_be_sent_back(call) && is_pop(call.command_name()) => {
+            end(call, slot, decide(&gather(call, slot, Cause::LatePop, None)))
+        }
+        Hindrance::OutOfBudget => ask_for_retry(call, slot),
+        _ => refuse(call, slot, Refusal::Settling),
     }
 }
 
@@ -318,7 +372,7 @@ fn hold_or_refuse<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u
         },
         // Refusing a flood costs about as much as serving it, so a throttled write is held in every dialect.
         Unserved::Throttled => {
-            let until = held_until(call).max(began(call) + LONGEST_THROTTLE);
+            let until = held_until(call).max(call.held_since() + LONGEST_THROTTLE);
             if call.now.time < until {
                 return suspend(call, &mut shard, Awaited::Admission, until);
             }
@@ -327,59 +381,53 @@ fn hold_or_refuse<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u
         }
     };
     let number = shard.number();
-    if let Some(leader) = way_out(call, number, refusal) {
-        drop(shard);
-        return refuse(call, slot, Refusal::NotLeader(Some(leader)));
-    }
-    match hold(call, shard, slot, refusal, began(call), Time::NEVER, || call.wakeups.for_suspended()) {
-        Ok(()) => Stop::Suspend(Suspended::OnShard { shard: number }),
-        Err(error) => {
-            note_refusal(call, slot, refusal);
-            error.into()
-        }
+    match hold(call, shard, slot, refusal, None, || call.wakeups.for_suspended()) {
+        Decision::Hold => Stop::Suspend(Suspended::OnShard { shard: number }),
+        ended => end(call, slot, ended),
     }
 }
 
-/// The last leader of shard `number`, once a library has waited for longer than a failover takes. This node is then probably
-/// cut off, and these libraries would get nothing else that makes them leave.
-fn way_out<N: Node>(call: &Call<N>, number: u32, refusal: Refusal) -> Option<NodeId> {
-    let is_stranded = refusal == Refusal::NotLeader(None)
-        && call.routing.dialect == Dialect::Redis
-        && (call.routing.library.is_forwarded() || call.routing.library.mishandles_clusterdown())
-        && call.now.time - began(call) >= call.routing.library.hold_limit()
-        && is_routed_by_key(call);
-    is_stranded.then(|| call.node.last_leader(number))?
+/// Ends the running command, which is not held.
+fn end<N: Node>(call: &mut Call<N>, slot: u16, decision: Decision) -> Stop {
+    let Decision::Reply(error, refusal) = decision else { return Stop::Forward };
+    note_refusal(call, slot, refusal);
+    error.into()
 }
 
-/// Leaves a waker with `shard`, for a command that it has been refusing `since` then. Returns the command's reply instead,
-/// if it is better redirected, or has been held to its limit or its `deadline`.
+/// Decides about the running command, or else about `wait`, which `shard` has refused. Leaves a waker there if it is held.
 pub(crate) fn hold<N: Node>(
     call: &Call<N>,
     shard: N::Locked<'_>,
     slot: u16,
     refusal: Refusal,
-    since: Time,
-    deadline: Time,
+    wait: Option<HeldWait>,
     waker: impl FnOnce() -> Waker,
-) -> Result<(), ErrorReply> {
-    let (number, now, limit) = (shard.number(), call.now.time, deadline.min(since + hold_limit(call)));
-    let is_elsewhere =
-        matches!(shard.replica().guess(now).unwrap_or(refusal), Refusal::NotLeader(Some(_))) || shard.has_moved_away();
-    // The reply takes locks of its own.
+) -> Decision {
+    let (number, now) = (shard.number(), call.now.time);
+    let is_elsewhere = matches!(shard.replica().status().guess(now).unwrap_or(refusal), Refusal::NotLeader(Some(_)))
+        || shard.has_moved_away();
+    // The facts take locks of their own.
     drop(shard);
-    let is_hopeless = now >= limit || (refusal == Refusal::NotLeader(None) && call.node.cannot_elect(number));
-    let is_library = call.routing.dialect == Dialect::Redis;
-    // Gossip may name a leader that the replica has not heard from. At first that is more likely the one that has gone.
-    if is_hopeless || is_elsewhere || (is_library && (now - since >= BRIEF_HOLD || call.is_on_replica())) {
-        let reply = reply(call, slot, refusal);
-        if is_hopeless || !is_library || leads_on(call, number, since, &reply) {
-            return Err(reply);
+    let decision = decide(&gather(call, slot, Cause::Refused { refusal, is_elsewhere }, wait));
+    if matches!(decision, Decision::Hold) {
+        let limit = wait.map_or_else(|| held_until(call), |it| it.until.min(it.since + call.hold_limit()));
+        let waker = waker();
+        // Neither gossip, nor a guess that comes with time, nor a client that hangs up wakes the command. If the replica has
+        // just gone, the waker is dropped, which wakes it.
+        if let Some(mut shard) = call.node.lock(number) {
+            shard.wake_for(call.caller.id(), Awaited::EndOf(refusal), limit.min(now + BRIEF_HOLD), waker);
         }
     }
-    let Some(mut shard) = call.node.lock(number) else { return Err(reply(call, slot, Refusal::NotLeader(None))) };
-    // Neither gossip, nor a guess that comes with time, nor a client that hangs up wakes the command.
-    shard.wake_for(call.caller.id(), Awaited::EndOf(refusal), limit.min(now + BRIEF_HOLD), waker());
-    Ok(())
+    decision
+}
+
+/// Decides about a `wait` for a shard of which this node has no replica. Nothing could wake it, so it is not held.
+pub(crate) fn send_on<N: Node>(call: &Call<N>, slot: u16, wait: HeldWait) -> Decision {
+    let refusal = Refusal::NotLeader(None);
+    match decide(&gather(call, slot, Cause::Final(refusal), Some(wait))) {
+        Decision::Reply(ErrorReply::Moved { .. }, _) if wait.may_be_forwarded => Decision::Forward,
+        decision => decision,
+    }
 }
 
 /// Suspends the running command until `awaited` holds on `shard`, or `until`.
@@ -390,19 +438,5 @@ pub(crate) fn suspend<N: Node>(call: &Call<N>, shard: &mut Shard, awaited: Await
 
 /// The time at which the running command may be held no longer.
 pub(crate) fn held_until<N: Node>(call: &Call<N>) -> Time {
-    began(call) + hold_limit(call)
-}
-
-fn hold_limit<N: Node>(call: &Call<N>) -> Duration {
-    let Routing { dialect, library, is_stopping, .. } = *call.routing;
-    match dialect.hold_limit(library.hold_limit()) {
-        _ if is_stopping => Duration::ZERO,
-        // A command on a whole node is of no use there once the lead has gone, and cannot be redirected.
-        limit if dialect == Dialect::Redis && !is_routed_by_key(call) => limit.min(USUAL_HOLD),
-        limit => limit,
-    }
-}
-
-fn began<N: Node>(call: &Call<N>) -> Time {
-    call.routing.batch.began().unwrap_or(call.now.time)
+    call.budget().held_until
 }

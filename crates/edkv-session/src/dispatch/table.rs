@@ -154,7 +154,7 @@ impl<N: Node> Table<N> {
 
     /// The error for a request that has `named` no command, or does not fit its arity.
     #[cold]
-    pub(super) fn refuse(named: Option<&Command<N>>, args: Args) -> ErrorReply {
+    pub(crate) fn refuse(named: Option<&Command<N>>, args: Args) -> ErrorReply {
         let words = match named {
             Some(command) => format!("wrong number of arguments for '{}' command", command.name),
             None => format!("unknown command '{}'; docs/guide/commands.md lists edkv's commands", quoted(args[0])),

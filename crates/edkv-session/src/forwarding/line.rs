@@ -1,10 +1,11 @@
-//! One session's connection to one leader. The leader sees a careful client, which keeps its writes in order as ours do.
+//! One session's connection to one leader, where another session [stands in](super::stand_in) for the client.
 //!
-//! - After `ED.RESUME`, a refusal stands until the line has had every reply, and resumes.
-//! - After `ED.TICKET`, no write lands in a term that began after it was sent.
-//! - `ED.DEADLINE` lets no write land after this node has called it unknown. A write that the network holds for longer than
-//!   [`BRIEF_HOLD`] comes back, so that it can be dropped if its client has left.
+//! - After `ED.RESUME`, a refusal stands until the line has had every reply, and resumes. So no request overtakes a refused one.
+//! - `ED.DEADLINE` lets a write start only within [`BRIEF_HOLD`] of a time at which its client was there. So it lands neither long after its client has
+//!   left, nor after this node has called it unknown.
 //! - `ED.HEIR` keeps a transaction from committing without a `WATCH` that its client sent on another connection.
+//!
+//! A leader of 0.1.0 does not know `ED.FORWARD`. The line then never opens, and the commands are redirected.
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,12 +17,10 @@ use edkv_core::replica::Heir;
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Protocol, Stop, Token, Tokens, encode_request};
 
-use super::Request;
-use crate::dispatch::route;
+use super::stand_in::DIRECT;
+use super::{Piece, Reading, Request, Shape};
 use crate::{BRIEF_HOLD, Call, Caller, Node};
 
-/// How far ahead the deadline is set for a request that may wait for data, or has missed a brief one.
-const LONG_DEADLINE: Duration = Duration::from_secs(2);
 /// Allows for the rates of two clocks.
 const CLOCK_SLACK: Duration = Duration::from_millis(100);
 /// One poll reads about this much, and then lets other connections run.
@@ -35,80 +34,63 @@ pub trait Pipe: Send {
     fn poll_receive(&mut self, cx: &mut Context, bytes: &mut Vec<u8>) -> Poll<io::Result<()>>;
 }
 
+#[derive(Default)]
 pub(super) struct Line {
-    pub(super) leader: NodeId,
     /// `None` once the line has broken.
     pipe: Option<Box<dyn Pipe>>,
     output: VecDeque<u8>,
     input: Vec<u8>,
     /// The unanswered requests. `None` stands for one of the line's own.
     sent: VecDeque<Option<Request>>,
-    /// How many commands of the first of those the leader has queued.
-    queued: usize,
-    /// How many tokens that request still lacks, once its reply has begun.
-    missing: usize,
+    /// What has come of the reply to the first of those.
+    reading: Reading,
     /// A reading of the leader's clock in milliseconds, and a later time on this node's.
     clock: Option<(u64, Time)>,
     /// When the last deadline passes at the latest.
     deadline: Time,
-    /// A time by which every deadline has passed, whatever the clocks' rates.
-    settled_at: Time,
     has_refusal: bool,
-    /// A write has missed its deadline since the line last resumed.
-    is_slow: bool,
-    /// When the line was last used or answered.
+    /// The leader has been told to publish the sharded messages itself.
+    keeps_sharded: bool,
+    /// When the line was opened, or last answered.
     pub(super) active_at: Time,
-    /// When the other node was last known to lead the shard of the oldest request.
-    pub(super) led_at: Time,
 }
 
 /// What has become of a request that was sent.
 pub(super) enum Outcome {
-    /// The reply is in its gap.
-    Answered,
-    /// The same, and the reply is `EXECABORT`.
+    /// The reply is in its gap, and has come with these requests to publish.
+    Answered(Vec<u8>),
+    /// The reply is in its gap, and is `EXECABORT`.
     Aborted,
-    NotApplied,
+    /// The leader has said that it has not run the request.
+    Refused,
+    /// The request has changed nothing, and must be left to the library.
+    Returned,
     Unknown,
 }
 
 impl Line {
     pub(super) fn open<N: Node>(call: &mut Call<N>, leader: NodeId) -> Self {
-        let (output, input, sent, queued, missing, clock, has_refusal) = Default::default();
         // The leader could not check a login that this node has not.
         let grant = Some(&call.user.grant).filter(|grant| grant.claim().is_none());
         let pipe = grant.and_then(|grant| call.node.dial_as(leader, grant.name()));
-        let (deadline, active_at, led_at) = (Time::ZERO, call.now.time, call.now.time);
-        let mut line = Self {
-            leader,
-            pipe,
-            output,
-            input,
-            sent,
-            queued,
-            missing,
-            clock,
-            deadline,
-            settled_at: Time::ZERO,
-            has_refusal,
-            is_slow: false,
-            active_at,
-            led_at,
-        };
+        let mut line = Self { pipe, active_at: call.now.time, ..Self::default() };
         if call.out().protocol() == Protocol::Resp3 {
             line.say(&["HELLO", "3"]);
         }
         if call.routing.is_readonly {
             line.say(&["READONLY"]);
         }
+        // These come before the name, or the leader would word its refusals for the library.
+        line.say(&["ED.FORWARD"]);
+        line.say(&["ED.RESUME"]);
         if let Some(name) = call.routing.library.name() {
             line.say(&["CLIENT", "SETINFO", "LIB-NAME", name]);
         }
-        ["ED.TICKET", "ED.RESUME", "ED.DEADLINE"].into_iter().for_each(|command| line.say(&[command]));
+        line.say(&["ED.DEADLINE"]);
         line
     }
 
-    fn say(&mut self, words: &[&str]) {
+    fn say(&mut self, words: &[impl AsRef<[u8]>]) {
         let mut bytes = Vec::new();
         encode_request(&mut bytes, words);
         self.output.extend(bytes);
@@ -132,7 +114,8 @@ impl Line {
     }
 
     pub(super) fn memory(&self) -> usize {
-        self.output.capacity() + self.input.capacity() + self.sent.capacity() * size_of::<Request>()
+        let requests = self.sent.capacity() * size_of::<Request>();
+        self.output.capacity() + self.input.capacity() + requests + self.reading.memory()
     }
 
     /// What the leader's clock shows at `time` at least, in milliseconds. `None` if that is before the clock began.
@@ -141,25 +124,27 @@ impl Line {
         Some((Duration::from_millis(ms) + (time - read_at)).checked_sub(read_at - time)?.as_millis() as u64)
     }
 
-    pub(super) fn send<N: Node>(&mut self, call: &Call<N>, request: Request) {
-        let now = call.now.time;
-        if self.sent.is_empty() {
-            self.active_at = now;
-        }
+    /// Sends a request whose client was last known to be there at `seen_at`.
+    pub(super) fn send<N: Node>(&mut self, call: &Call<N>, request: Request, seen_at: Time) {
+        let limit = if mutant::on("forward-with-a-long-deadline") { 10 * BRIEF_HOLD } else { BRIEF_HOLD };
+        let deadline = seen_at + limit;
         if std::mem::take(&mut self.has_refusal) {
-            self.is_slow = false;
             self.say(&["ED.RESUME"]);
         }
-        let ahead = if request.blocks || request.was_late { LONG_DEADLINE } else { BRIEF_HOLD };
-        if !(now + ahead * 3 / 4..=now + ahead).contains(&self.deadline)
-            && let Some(ms) = self.time_there(now + ahead)
+        if deadline - self.deadline > limit / 4
+            && let Some(ms) = self.time_there(deadline)
         {
-            (self.deadline, self.settled_at) = (now + ahead, now + LONG_DEADLINE + CLOCK_SLACK);
+            self.deadline = deadline;
             self.say(&["ED.DEADLINE", &ms.to_string()]);
         }
-        if request.writes && !call.caller.may_forward_until(self.settled_at) {
+        if request.writes && !call.caller.may_forward_until(self.deadline + CLOCK_SLACK) {
             self.hang_up();
         }
+        if request.has_prelude && call.node.hub().broker.holds_slot(request.slot) == self.keeps_sharded {
+            self.keeps_sharded = !self.keeps_sharded;
+            self.say(&["ED.FORWARD", "SHARDED", if self.keeps_sharded { "1" } else { "0" }]);
+        }
+        request.scripts.iter().for_each(|source| self.say(&[b"ED.FORWARD", &source[..]]));
         if request.is_transaction() {
             self.begin_transaction(&call.transaction.heir, call.node.shard_of(request.slot), request.slot);
         }
@@ -184,8 +169,13 @@ impl Line {
         self.pipe.take_if(|pipe| matches!(pipe.poll_send(cx, &mut self.output), Poll::Ready(Err(_))));
     }
 
-    /// Returns the requests that have left the line.
-    pub(super) fn receive<N: Node>(&mut self, call: &mut Call<N>, cx: &mut Context) -> Vec<(Request, Outcome)> {
+    /// Returns the requests that have left the line to `leader`.
+    pub(super) fn receive<N: Node>(
+        &mut self,
+        call: &mut Call<N>,
+        cx: &mut Context,
+        leader: NodeId,
+    ) -> Vec<(Request, Outcome)> {
         let (mut ended, enough) = (Vec::new(), self.input.len() + POLL_BYTES);
         while let Some(Poll::Ready(result)) = self.pipe.as_mut().map(|pipe| pipe.poll_receive(cx, &mut self.input)) {
             self.active_at = call.now.time;
@@ -201,12 +191,13 @@ impl Line {
             Some(consumed) => self.input = if consumed == 0 { input } else { input.split_off(consumed) },
             None => self.hang_up(),
         }
-        if self.is_broken() && (call.now.time >= self.settled_at || call.node.has_died(self.leader)) {
-            // A read that went again could see a later write.
+        let is_settled = call.now.time >= self.deadline + CLOCK_SLACK || mutant::on("call-a-write-unknown-too-early");
+        if self.is_broken() && (is_settled || call.node.has_died(leader)) {
+            // A read that the library sent again could see a later write.
             let mut precedes_write = false;
             ended.extend(self.sent.drain(..).flatten().rev().map(|request| {
-                precedes_write |= request.writes;
-                (request, if precedes_write { Outcome::Unknown } else { Outcome::NotApplied })
+                precedes_write |= request.writes && !mutant::on("return-an-unanswered-write");
+                (request, if precedes_write { Outcome::Unknown } else { Outcome::Returned })
             }));
         }
         ended
@@ -219,42 +210,42 @@ impl Line {
         input: &[u8],
         ended: &mut Vec<(Request, Outcome)>,
     ) -> Option<usize> {
-        let (mut tokens, mut start) = (Tokens::new(input), 0);
+        let (mut tokens, mut consumed) = (Tokens::new(input), 0);
         while let Some(token) = Stop::wait_if_incomplete(tokens.token()).ok()? {
-            let (is_first, mut outcome) = (self.missing == 0, Outcome::Answered);
-            match (self.sent.front()?, &token) {
+            let bytes = &input[std::mem::replace(&mut consumed, tokens.position())..consumed];
+            let request = self.sent.front()?.as_ref();
+            let shape =
+                request.map_or_else(Shape::default, |it| Shape { queued: it.queued, has_prelude: it.has_prelude });
+            let Some(Piece { is_bare, end }) = self.reading.take(shape, &token) else { continue };
+            let mut outcome = None;
+            match (request, &token) {
                 (None, Token::Error(_)) => return None,
-                (None, &Token::Int(ms)) if is_first => self.clock = Some((ms.try_into().ok()?, call.node.now().time)),
+                (None, &Token::Int(ms)) if is_bare => self.clock = Some((ms.try_into().ok()?, call.node.now().time)),
                 (None, _) => {}
-                // After an error here, `EXEC` fails too.
-                (Some(request), _) if self.queued < request.queued => {
-                    (self.queued, start) = (self.queued + 1, tokens.position());
-                    continue;
-                }
-                (Some(request), Token::Error(text)) if is_first && request.is_refused_by(&ErrorReply::parse(text)) => {
-                    (self.has_refusal, outcome) = (true, Outcome::NotApplied);
-                    self.is_slow |= text.ends_with(route::PAST_DEADLINE.as_bytes());
-                }
                 (Some(request), token) => {
-                    if is_first
-                        && request.is_transaction()
-                        && matches!(token, Token::Error(text) if text.starts_with(b"EXECABORT"))
-                    {
-                        outcome = Outcome::Aborted;
+                    if let (true, Token::Error(text)) = (is_bare, token) {
+                        outcome = Outcome::of_error(&ErrorReply::parse(text));
                     }
-                    call.replies.extend_reply(request.gap, &input[start..tokens.position()]);
+                    self.has_refusal |= matches!(outcome, Some(Outcome::Refused | Outcome::Returned));
+                    call.replies.extend_reply(request.gap, bytes);
                 }
             }
-            self.missing = self.missing.saturating_sub(1) + if let Token::Array(len) = token { len } else { 0 };
-            if self.missing == 0 {
-                self.queued = 0;
-                if let Some(mut request) = self.sent.pop_front().flatten() {
-                    request.was_late |= self.is_slow;
-                    ended.push((request, outcome));
-                }
+            if let Some(prelude) = end {
+                let outcome = outcome.unwrap_or(Outcome::Answered(prelude));
+                ended.extend(self.sent.pop_front().flatten().map(|request| (request, outcome)));
             }
-            start = tokens.position();
         }
-        Some(start)
+        Some(consumed)
+    }
+}
+
+impl Outcome {
+    /// What an `error` of the leader's own means, if it is more than a reply.
+    fn of_error(error: &ErrorReply) -> Option<Self> {
+        match error.code() {
+            "EXECABORT" => Some(Self::Aborted),
+            DIRECT => Some(Self::Returned),
+            _ => error.is_refusal().then_some(Self::Refused),
+        }
     }
 }

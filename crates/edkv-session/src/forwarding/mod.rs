@@ -4,12 +4,23 @@
 //! shard, and goes on answering for the shard after the lead has left. A tie ends when the connection has long written
 //! nothing there, or at a refusal, which the shard's later commands must share.
 //!
-//! A command that leaves state in its connection is never forwarded: a watch, a subscription or a tracked read. A node that stops
-//! or is cut off cannot forward either. Such a command is redirected, unless the library would then repeat an earlier write.
+//! A command that leaves state in its connection is never forwarded: a watch, a subscription or a tracked read. Nor is one that
+//! blocks or pops. A node that stops or is cut off cannot forward either. Such a command is redirected, unless the library would
+//! then repeat an earlier write.
+//!
+//! | Module | What it has |
+//! |---|---|
+//! | `request` | What may be forwarded, and for how long |
+//! | `queue` | The order of a session's requests, and their ends |
+//! | `line` | What one node says to the other |
+//! | `reading` | How a leader's replies are taken apart |
+//! | `stand_in` | The leader's part |
 
 mod line;
 mod queue;
+mod reading;
 mod request;
+pub(crate) mod stand_in;
 
 use std::time::Duration;
 
@@ -18,8 +29,9 @@ use edkv_wire::ErrorReply;
 
 pub use self::line::Pipe;
 use self::queue::Queue;
+pub use self::reading::{Piece, Reading, Shape};
 pub(crate) use self::request::{Request, writes};
-use self::request::{blocks, is_plain, slot_of};
+use self::request::{has_one_slot, is_plain, slot_of};
 use crate::dispatch::{Handler, route};
 use crate::session::Ticket;
 use crate::{Args, BRIEF_HOLD, Call, Command, Flags, Node, Result, Stop, Suspended};
@@ -29,7 +41,7 @@ const TIE: Duration = Duration::from_secs(10);
 /// A network may cut any longer input into pieces.
 const SEGMENT_BYTES: usize = 1024;
 
-/// The part of a session whose library [is forwarded](crate::dispatch::library::Library::is_forwarded).
+/// The part of a session whose library [is forwarded](crate::Library::is_forwarded).
 #[derive(Default)]
 pub(crate) struct Forwarding {
     /// By shard.
@@ -53,8 +65,8 @@ pub(crate) struct Forwarding {
 enum Tie {
     #[default]
     None,
-    WrittenHere(Time),
-    Forwarded(Time),
+    /// With the time of the last write.
+    Written(Time),
     Refused,
 }
 
@@ -62,6 +74,10 @@ impl Forwarding {
     fn tie(&mut self, shard: u32) -> &mut Tie {
         self.ties.resize(self.ties.len().max(shard as usize + 1), Tie::None);
         &mut self.ties[shard as usize]
+    }
+
+    fn tie_of(&self, shard: u32) -> Tie {
+        self.ties.get(shard as usize).copied().unwrap_or_default()
     }
 
     fn note_request(&mut self, wire_bytes: usize, now: Time) {
@@ -117,12 +133,11 @@ pub(crate) fn around<N: Node>(
     }
     let result = run(call);
     state(call).running_wait = None;
-    let result = match (result, call.routing.last_shard) {
+    match (result, call.routing.last_shard) {
         (Ok(()), Some(shard)) if writes => {
             // A watched transaction gets nil in place of a refusal, so its success does not show that the refusal has ended.
             if !(is_exec && is_watched && matches!(state(call).tie(shard), Tie::Refused)) {
-                *state(call).tie(shard) = Tie::WrittenHere(now);
-                state(call).note_write(shard, now);
+                tie_by_write(call, shard);
             }
             Ok(())
         }
@@ -133,41 +148,50 @@ pub(crate) fn around<N: Node>(
             }
             Ok(())
         }
-        (Err(Stop::Error(error)), Some(shard)) => forward_or_fail(call, (command, args), shard, refusals, *error),
+        (Err(Stop::Forward), Some(shard)) => divert(call, command, args, shard),
+        (Err(Stop::Error(error)), Some(shard)) => {
+            call.streak.end();
+            if call.routing.batch.refusals() > refusals {
+                untie(call, shard);
+            } else if !has_refused(call, shard) {
+                // The error is the command's own. A script may have written first, and may give any code.
+                if writes {
+                    tie_by_write(call, shard);
+                }
+                return Err(Stop::Error(error));
+            }
+            let follows_write = follows_write_to(call, shard);
+            Err(least_harmful(call, *error, follows_write, is_in_multi).into())
+        }
         (other, _) => other,
-    };
-    if is_exec && call.transaction.is_open() && matches!(result, Err(Stop::Error(_))) {
-        call.transaction.end(call.node);
     }
-    result
 }
 
-/// Ends a command that has got `error` here. Its batch had this many `refusals` before.
-fn forward_or_fail<N: Node>(
-    call: &mut Call<N>,
-    (command, args): (&Command<N>, Args),
-    shard: u32,
-    refusals: usize,
-    error: ErrorReply,
-) -> Result {
+/// Forwards a command that has ended in [`Stop::Forward`]. If it cannot leave after all, it runs again, and is then redirected.
+fn divert<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args, shard: u32) -> Result {
     call.streak.end();
-    if call.routing.batch.refusals() > refusals {
-        if matches!(error, ErrorReply::Moved { .. })
-            // In a handover, a replica names its successor before that leads.
-            && (call.node.lock(shard).is_some() || is_led_elsewhere(call, shard))
-            && let Some(mut request) = Request::if_tied(call, command, args)
-        {
-            let served_at = if let Tie::WrittenHere(at) = *state(call).tie(shard) { at } else { Time::ZERO };
-            request.held_since = call.routing.batch.began().unwrap_or(call.now.time).max(served_at);
-            call.routing.batch.forget_refusals_after(refusals);
-            call.drop_progress();
-            forward(call, request);
-            return Ok(());
-        }
+    let Some(request) = Request::if_tied(call, command, args) else {
         untie(call, shard);
-    }
-    let follows_write = follows_write_to(call, shard);
-    Err(least_harmful(call, error, follows_write, call.transaction.is_open()).into())
+        return Err(Stop::Suspend(Suspended::Yielding));
+    };
+    call.drop_progress();
+    forward(call, request);
+    Ok(())
+}
+
+/// Whether `shard`, or its parent, has refused a command that a forwarded one could overtake.
+fn has_refused<N: Node>(call: &Call<N>, shard: u32) -> bool {
+    let standing = &call.routing.batch.standing;
+    call.routing.forwarding.as_ref().is_some_and(|it| matches!(it.tie_of(shard), Tie::Refused))
+        || (!standing.is_empty() && standing.covers(call.node.first_slot(shard)))
+}
+
+/// Whether the running command should end in [`Stop::Forward`], where it would be redirected from `shard`. Takes that shard's lock.
+pub(crate) fn takes<N: Node>(call: &Call<N>, shard: u32) -> bool {
+    is_tied(call, shard)
+        && if call.is_in_exec() { call.transaction.is_self_contained() } else { call.command.is_some_and(has_one_slot) }
+        // In a handover, a replica names its successor before that leads.
+        && (call.node.lock(shard).is_some() || is_led_elsewhere(call, shard))
 }
 
 /// What to tell the library of an `error` that forwarding could not spare it.
@@ -176,7 +200,7 @@ fn least_harmful<N: Node>(call: &Call<N>, error: ErrorReply, follows_write: bool
     match error {
         ErrorReply::Moved { slot, address }
             if is_transaction
-                && library.stops_at_a_moved_transaction()
+                && library.stops_at_a_moved_transaction
                 && is_led_elsewhere(call, call.node.shard_of(slot)) =>
         {
             route::ask(slot, &address)
@@ -185,22 +209,20 @@ fn least_harmful<N: Node>(call: &Call<N>, error: ErrorReply, follows_write: bool
     }
 }
 
-/// Whether this node still answers for `shard`, to a command that `blocks` or not.
-fn is_tied<N: Node>(call: &mut Call<N>, shard: u32, blocks: bool) -> bool {
+/// Whether this node still answers for `shard`.
+fn is_tied<N: Node>(call: &Call<N>, shard: u32) -> bool {
     let (library, now, is_stopping) = (call.routing.library, call.now.time, call.node.is_stopping());
-    let state = state(call);
+    let Some(state) = &call.routing.forwarding else { return false };
     let follows_write = state.pipeline_wrote_at.is_some();
-    match *state.tie(shard) {
+    match state.tie_of(shard) {
         Tie::Refused => false,
-        // See `note_multi`. The shard, or its parent, may have refused a command.
-        _ if !library.is_forwarded() => {
-            call.transaction.is_open() && !is_stopping && !call.routing.batch.unseen.covers(call.node.first_slot(shard))
+        // See `note_multi`.
+        _ if !library.is_forwarded => {
+            (call.transaction.is_open() || call.is_in_exec()) && !is_stopping && !has_refused(call, shard)
         }
-        Tie::None if !library.is_always_tied() => false,
-        // A pop that waits through this node loses its job if either node fails.
-        _ if blocks => follows_write && library.repeats_pipelines() && state.queue.is_empty(),
+        Tie::None if !library.is_always_tied => false,
         _ if follows_write || is_stopping => follows_write,
-        Tie::WrittenHere(at) | Tie::Forwarded(at) if !library.is_always_tied() => now - at < TIE,
+        Tie::Written(at) if !library.is_always_tied => now - at < TIE,
         _ => true,
     }
 }
@@ -221,13 +243,13 @@ pub(crate) fn follows_moved_only_while_queueing<N: Node>(call: &Call<N>) -> bool
 
 /// Whether the open transaction has been forwarded, or can be. It is then redirected at its `EXEC`, if at all. So is any of
 /// [phpredis](note_multi), which then connects again, and goes on.
-pub(crate) fn takes_transaction<N: Node>(call: &mut Call<N>, shard: u32) -> bool {
+pub(crate) fn takes_transaction<N: Node>(call: &Call<N>, shard: u32) -> bool {
     call.transaction.heir.is_stand_in()
         || (call.routing.forwarding.is_some()
             && !follows_moved_only_while_queueing(call)
             && is_plain(call)
             && call.transaction.is_self_contained()
-            && (!call.routing.library.is_known() || is_tied(call, shard, false)))
+            && (!call.routing.library.is_known() || is_tied(call, shard)))
 }
 
 /// Whether the running command may share its pipeline with a write to `shard`. A pipeline that redis-rs repeats has one slot,
@@ -243,7 +265,6 @@ fn behind_forwarded<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Arg
     let (slot, has_room) = (slot_of(call, command, args), state(call).queue.has_room());
     if let Some(shard) = slot.map(|slot| call.node.shard_of(slot))
         && has_room
-        && matches!(state(call).tie(shard), Tie::Forwarded(_))
         && is_led_elsewhere(call, shard)
         && let Some(request) = Request::if_tied(call, command, args)
     {
@@ -254,11 +275,12 @@ fn behind_forwarded<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Arg
         true => !only_queues && slot.is_none(),
         false => matches!(command.name, "auth" | "hello" | "reset" | "readonly" | "readwrite"),
     };
-    let queue = &mut state(call).queue;
+    let (node, queue) = (call.node, &mut state(call).queue);
     if may_change_settings {
         queue.close_lines();
     }
-    let is_independent = only_queues || (!blocks(command, args) && slot.is_some_and(|slot| !queue.covers(slot)));
+    let follows = |slot| queue.covers(slot) || queue.follows_kin(node, slot, command.name == "ed.sync");
+    let is_independent = only_queues || slot.is_some_and(|slot| !follows(slot));
     if queue.is_empty() || (has_room && is_independent) {
         return Ok(None);
     }
@@ -268,11 +290,17 @@ fn behind_forwarded<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Arg
     Err(Stop::Suspend(Suspended::OnErrands))
 }
 
+fn tie_by_write<N: Node>(call: &mut Call<N>, shard: u32) {
+    let now = call.now.time;
+    *state(call).tie(shard) = Tie::Written(now);
+    state(call).note_write(shard, now);
+}
+
 /// Call when the library is told of a refusal.
 fn untie<N: Node>(call: &mut Call<N>, shard: u32) {
     *state(call).tie(shard) = Tie::Refused;
     // Such a library may now drop the connection, and send again all that is unanswered on it.
-    if call.routing.library.is_always_tied() {
+    if call.routing.library.is_always_tied {
         call.node.slots().shards().for_each(|shard| *state(call).tie(shard) = Tie::Refused);
     }
 }
@@ -284,10 +312,9 @@ fn is_led_elsewhere<N: Node>(call: &Call<N>, shard: u32) -> bool {
 fn forward<N: Node>(call: &mut Call<N>, request: Request) {
     let (shard, now, is_stopping) = (call.node.shard_of(request.slot), call.now.time, call.node.is_stopping());
     let (gap, state) = (call.replies.leave_gap_for_leader(), state(call));
-    *state.tie(shard) = match *state.tie(shard) {
-        Tie::WrittenHere(at) | Tie::Forwarded(at) if !request.writes => Tie::Forwarded(at),
-        _ => Tie::Forwarded(now),
-    };
+    if request.writes {
+        *state.tie(shard) = Tie::Written(now);
+    }
     if request.writes && !is_stopping {
         state.note_write(shard, now);
     }
@@ -299,7 +326,7 @@ fn forward<N: Node>(call: &mut Call<N>, request: Request) {
 
 /// Forwards a sync or a fate that has been waiting in `gap`. That wait was no hold.
 pub(crate) fn forward_into<N: Node>(call: &mut Call<N>, gap: u64, mut request: Request) {
-    request.held_since = call.now.time;
+    request.hold += call.now.time - request.arrived_at;
     enqueue(call, gap, request);
     // No request may be running, so nothing else would lead to a `poll`.
     drop(call.wakeups.on_drop(Ticket::Forwarding));
@@ -319,5 +346,6 @@ pub(crate) fn poll<N: Node>(call: &mut Call<N>) {
         call.command = None;
         queue.poll(call);
         state(call).queue = queue;
+        crate::push::publishing::send_due(call);
     }
 }

@@ -12,7 +12,7 @@ use edkv_push::{Kind, Notice};
 use edkv_wire::slot;
 
 #[cfg(doc)]
-use crate::dispatch::library::Library;
+use crate::Library;
 use crate::dispatch::route;
 use crate::session::Ticket;
 use crate::{Call, Caller, Node, Result};
@@ -29,7 +29,7 @@ impl Leads {
 
 /// Call before a subscription on `slot`. Holds or redirects it, if it needs a lead that this node lacks.
 pub(super) fn require<N: Node>(call: &mut Call<N>, slot: u16) -> Result {
-    if call.routing.library.subscribes_at_each_master() && !call.is_on_replica() {
+    if call.routing.library.subscribes_at_each_master && !call.is_on_replica() {
         let number = route::read(call, slot, |shard, now| shard.serving(now).map(|_| shard.number()))?;
         if call.pushes.leads.0.insert(number) {
             await_end(call, number);

@@ -167,6 +167,11 @@ impl<N: Node> Call<'_, N> {
         self.pushes.caching.is_some()
     }
 
+    /// Whether the client expects invalidations for the keys that the running command reads.
+    pub(crate) fn tracks_reads(&self) -> bool {
+        self.pushes.caching.as_ref().is_some_and(|it| it.notes_reads())
+    }
+
     /// The session's part of `RESET`: ends the transaction, the subscriptions, the tracking and any `CLIENT REPLY`.
     pub fn reset(&mut self) -> Result {
         if self.pushes.thin_out(self.node.hub()) {

@@ -11,6 +11,7 @@ use edkv_wire::slot;
 
 use super::subscribing::check_name;
 use crate::dispatch::route;
+use crate::forwarding::{Reading, stand_in};
 use crate::session::Ticket;
 use crate::{Args, Call, Node, Result, Stop, Suspended, bad_input};
 
@@ -57,6 +58,16 @@ struct Kept {
 }
 
 impl Kept {
+    fn new(Message { is_sharded, channel, payload }: Message, step: usize) -> Self {
+        Self {
+            bytes: [channel, payload].concat().into(),
+            channel_len: channel.len(),
+            is_sharded,
+            step,
+            is_at_risk: false,
+        }
+    }
+
     fn message(&self) -> Message<'_> {
         let (channel, payload) = self.bytes.split_at(self.channel_len);
         Message { is_sharded: self.is_sharded, channel, payload }
@@ -71,10 +82,9 @@ impl Drafts {
     /// Keeps the message of a request, and returns the number of its receivers on this node. Past a limit, spends all
     /// of `work`, so that a script is stopped.
     pub(crate) fn add(&mut self, broker: &Broker, args: Args, work: &mut Work) -> Result<usize, String> {
-        let message @ Message { is_sharded, channel, payload } = message_in(args)?;
+        let message = message_in(args)?;
         let receivers = broker.count_receivers(message, work).map_err(|_| TOO_MUCH_WORK)?;
-        let bytes = [channel, payload].concat().into();
-        let kept = Kept { bytes, channel_len: channel.len(), is_sharded, step: self.step, is_at_risk: false };
+        let kept = Kept::new(message, self.step);
         if self.bytes + kept.memory() > MAX_DRAFTED_BYTES {
             *work = Work::new(0);
             return Err(format!("one script or MULTI may publish {MAX_DRAFTED_BYTES} bytes at most"));
@@ -82,6 +92,16 @@ impl Drafts {
         self.bytes += kept.memory();
         self.messages.push(kept);
         Ok(receivers)
+    }
+
+    /// Removes the messages, and returns them as requests for [`queue_forwarded`].
+    pub(crate) fn take_requests(&mut self, keeps_sharded: bool) -> Vec<u8> {
+        let mut requests = Vec::new();
+        self.messages.sort_by_key(|draft| draft.step);
+        for kept in self.messages.extract_if(.., |kept| !(kept.is_sharded && keeps_sharded)) {
+            Reading::add_message(&mut requests, kept.message());
+        }
+        requests
     }
 
     #[inline]
@@ -154,6 +174,10 @@ pub(super) fn publish<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     if message.is_sharded {
         route::read(call, slot(message.channel), |shard, now| shard.serving(now))?;
     }
+    if call.routing.is_stand_in {
+        let start = call.out().len();
+        return with_drafts(call, |call| draft(call).map(|()| stand_in::add_prelude(call, start)));
+    }
     if call.replies.has_waits() || call.pushes.outbox.is_held || !call.pushes.outbox.is_empty() {
         return with_drafts(call, draft);
     }
@@ -191,6 +215,18 @@ fn queue_drafts<N: Node>(call: &mut Call<N>, gaps_before: u64) {
     outbox.queued.extend(drafts.into_iter().map(|draft| (gaps, Kept { is_at_risk, ..draft })));
     call.pushes.is_used = true;
     send_due(call);
+}
+
+/// Queues the `requests` that a leader has returned with its reply for `gap`, ahead of any later command's messages.
+pub(crate) fn queue_forwarded<N: Node>(call: &mut Call<N>, gap: u64, requests: &[u8]) {
+    let outbox = &mut call.pushes.outbox;
+    let mut at = outbox.queued.partition_point(|&(gaps, _)| gaps <= gap);
+    for message in Reading::messages_in(requests) {
+        let kept = Kept::new(message, 0);
+        outbox.bytes += kept.memory();
+        outbox.queued.insert(at, (gap + 1, kept));
+        (at, call.pushes.is_used) = (at + 1, true);
+    }
 }
 
 /// Sends the messages whose replies may leave, for as long as there is room.

@@ -66,13 +66,8 @@ pub(crate) struct Observer {
 
 impl Observer {
     pub(crate) fn of<N: Node>(call: &Call<N>) -> Option<Self> {
-        let &Caching { ref tracker, mode, skips_own_writes, is_exception, .. } = call.pushes.caching.as_deref()?;
-        let notes_reads = match mode {
-            Mode::Reads | Mode::OptOut => !is_exception,
-            Mode::OptIn => is_exception,
-            Mode::Broadcast => false,
-        };
-        Some(Self { tracker: tracker.clone(), notes_reads, skips_own_writes })
+        let caching @ &Caching { ref tracker, skips_own_writes, .. } = call.pushes.caching.as_deref()?;
+        Some(Self { tracker: tracker.clone(), notes_reads: caching.notes_reads(), skips_own_writes })
     }
 
     /// Call before the command runs. The shard may be locked.
@@ -96,6 +91,15 @@ impl Observer {
 }
 
 impl Caching {
+    /// Whether the keys that the running command reads are tracked.
+    pub(super) fn notes_reads(&self) -> bool {
+        match self.mode {
+            Mode::Reads | Mode::OptOut => !self.is_exception,
+            Mode::OptIn => self.is_exception,
+            Mode::Broadcast => false,
+        }
+    }
+
     pub(super) fn memory(&self) -> usize {
         self.prefix_bytes
     }
@@ -303,8 +307,6 @@ impl<'a> Options<'a> {
 fn switch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let options = Options::parse(call, &args[3..])?;
     match &args[2].to_ascii_lowercase()[..] {
-        // A stale value could be cached after its invalidation, and a follower sends none.
-        b"on" if call.is_on_replica() => return Err(bad_input("a replica address has no tracking; read the masters")),
         b"on" => switch_on(call, options)?,
         b"off" => call.pushes.caching.take().into_iter().for_each(|caching| caching.end(&call.node.hub().tracking)),
         _ => return Err(bad_input("syntax error")),
@@ -314,8 +316,13 @@ fn switch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 }
 
 fn switch_on<N: Node>(call: &mut Call<N>, mut options: Options) -> Result {
+    let is_on_replica = call.is_on_replica();
     let (is_in_exec, tracking, pushes) = (call.is_in_exec(), &call.node.hub().tracking, &mut *call.pushes);
     let mode = options.mode(pushes.caching.as_ref().map(|it| it.mode))?;
+    // A follower sends no invalidations. Any other mode needs none here, since each read that it tracks is redirected.
+    if mode == Mode::Broadcast && is_on_replica {
+        return Err(bad_input("a replica address broadcasts no invalidations; track the masters"));
+    }
     options.check_prefixes(pushes.caching.as_ref().map_or(&BTreeSet::new(), |it| &it.prefixes))?;
     options.prefixes.extend((options.is_broadcast && options.prefixes.is_empty()).then_some(&[][..]));
     pushes.is_used = true;

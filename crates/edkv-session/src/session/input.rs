@@ -171,7 +171,7 @@ impl Run<'_> {
                 return Err(Suspended::Yielding);
             }
         }
-        call.routing.batch.unseen.note_request(self.input, request.wire_bytes);
+        call.routing.batch.note_request(self.input, request.wire_bytes);
         call.routing.write_rate.set_request_bytes(request.wire_bytes);
         let observed_from = call.caller.observes_next().then(|| call.replies.end());
         let outcome = match args.len() {
@@ -180,15 +180,21 @@ impl Run<'_> {
             _ => Err(Suspended::ForPermit { shard: call.node.shard_of(slot(args[1])) }),
         };
         if outcome.is_err() {
-            let awaits_data = call.progress.as_ref().is_some_and(Progress::awaits_data);
-            let attempt = if awaits_data { Attempt::AwaitsData } else { Attempt::Suspended };
+            let attempt = match &*call.progress {
+                Some(progress) if progress.awaits_data() => Attempt::AwaitsData,
+                Some(Progress::Withheld(_)) => Attempt::AwaitsDurability,
+                _ => Attempt::Suspended,
+            };
             call.caller.end_attempt(self.input, self.consumed, call.now, attempt);
             return outcome;
         }
         if let Some(start) = observed_from {
             report(call, args, request.wire_bytes, start);
         }
-        call.caller.end_attempt(self.input, self.consumed, call.now, Attempt::Finished);
+        match call.replies.has_waits() {
+            true => call.caller.end_attempt(self.input, self.consumed, call.now, call.replies.last_as_withheld()),
+            false => call.caller.end_attempt(self.input, self.consumed, call.now, Attempt::Finished),
+        }
         call.has_permit = false;
         self.consumed += request.wire_bytes;
         Ok(())

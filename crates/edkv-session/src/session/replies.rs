@@ -7,10 +7,12 @@
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use edkv_wire::resp::Writer;
 
 use super::waits::Waiter;
+use crate::Attempt;
 
 /// At this much unsent output, a session stops running requests until the client reads. The limit is high while memory
 /// is plentiful, because many clients send a whole pipeline before they read.
@@ -19,12 +21,16 @@ const MAX_UNSENT_BYTES: RangeInclusive<usize> = 64 << 10..=32 << 20;
 const MAX_WAITS: usize = 16_384;
 /// A buffer larger than this is shrunk once it has been sent.
 const KEPT_BYTES: usize = 256 << 10;
+/// A shorter reply is copied, so that it leaves in one write with the replies behind it.
+const LEAST_SHARED_BYTES: usize = 16 << 10;
 /// The memory that one wait uses inside its shard.
 const WAKER_BYTES: usize = 192;
 
 pub(crate) struct Replies {
     ready: Writer,
-    /// How many bytes of `ready` have been sent.
+    /// A reply that other sessions send too. It comes before all of `ready`.
+    shared: Option<Arc<Writer>>,
+    /// How many bytes of `shared` have been sent, or else of `ready`.
     sent: usize,
     waits: VecDeque<Gap>,
     /// Gaps are numbered consecutively. This is the number of the first in `waits`.
@@ -59,7 +65,8 @@ pub(super) struct End {
 impl Replies {
     pub(crate) fn new(ready: Writer) -> Self {
         let max_unsent = *MAX_UNSENT_BYTES.start();
-        Self { ready, sent: 0, waits: VecDeque::new(), first: 0, gap_bytes: 0, max_unsent, is_closing: false }
+        let waits = VecDeque::new();
+        Self { ready, shared: None, sent: 0, waits, first: 0, gap_bytes: 0, max_unsent, is_closing: false }
     }
 
     /// Makes the running command's reply the last.
@@ -87,7 +94,23 @@ impl Replies {
     pub(crate) fn memory(&self) -> usize {
         let behind_last = self.waits.back().map_or(0, |gap| gap.behind.memory());
         let waits = self.waits.capacity() * size_of::<Gap>() + self.waits.len() * WAKER_BYTES;
-        self.ready.memory() + self.gap_bytes + behind_last + waits
+        // A client that does not read may be the last to hold the shared reply.
+        self.shared_len() + self.ready.memory() + self.gap_bytes + behind_last + waits
+    }
+
+    #[inline]
+    fn shared_len(&self) -> usize {
+        self.shared.as_ref().map_or(0, |reply| reply.len())
+    }
+
+    /// Makes `reply` the next reply without copying it, if it is long and no output is before it. Returns whether it has.
+    pub(crate) fn share(&mut self, reply: &Arc<Writer>) -> bool {
+        let is_first = self.shared.is_none() && self.ready.is_empty() && self.waits.is_empty();
+        let is_shared = is_first && reply.len() >= LEAST_SHARED_BYTES && reply.overflow().is_none();
+        if is_shared {
+            self.shared = Some(reply.clone());
+        }
+        is_shared
     }
 
     /// Whether part of a reply was dropped for lack of memory. Nothing more may be sent after that.
@@ -98,7 +121,7 @@ impl Replies {
 
     /// Frees unused buffer space, if most of the space is unused.
     pub(crate) fn shrink(&mut self) {
-        if self.unsent().len() <= self.ready.memory() / 4 {
+        if self.shared.is_none() && self.unsent().len() <= self.ready.memory() / 4 {
             self.ready.drop_front(std::mem::take(&mut self.sent));
         }
         self.waits.shrink_to(2 * self.waits.len());
@@ -116,14 +139,14 @@ impl Replies {
 
     /// Where the next reply will begin.
     pub(super) fn end(&mut self) -> End {
-        End { gaps: self.waits.len(), len: self.tail().len() }
+        End { gaps: self.waits.len(), len: self.shared_len() + self.tail().len() }
     }
 
     /// The size of the one reply that has been written since `end`.
     pub(super) fn bytes_since(&mut self, end: End) -> usize {
         match self.waits.get(end.gaps) {
             Some(gap) => gap.reply.len(),
-            None => self.tail().len().saturating_sub(end.len),
+            None => (self.shared_len() + self.tail().len()).saturating_sub(end.len),
         }
     }
 
@@ -144,13 +167,22 @@ impl Replies {
     /// The bytes that have not been sent, in and behind the gaps too.
     #[inline]
     pub(crate) fn backlog(&self) -> usize {
-        self.ready.len() - self.sent + self.waits.back().map_or(0, |gap| self.gap_bytes + gap.behind.len())
+        let in_gaps = self.waits.back().map_or(0, |gap| self.gap_bytes + gap.behind.len());
+        self.shared_len() + self.ready.len() - self.sent + in_gaps
     }
 
     /// The numbers of the gaps that have not closed.
     #[inline]
     pub(crate) fn gaps(&self) -> Range<u64> {
         self.first..self.first + self.waits.len() as u64
+    }
+
+    /// What the latest reply is in or behind.
+    pub(super) fn last_as_withheld(&self) -> Attempt {
+        Attempt::Withheld {
+            waits: self.gaps().end,
+            is_forwarded: self.waits.back().is_some_and(|gap| gap.awaits_leader),
+        }
     }
 
     /// Opens a gap for `waiter`, and returns the gap's number. The output from `reply_start` on moves into the gap, and
@@ -225,15 +257,20 @@ impl Replies {
         }
     }
 
+    /// The next bytes to send. More may follow once these have been sent.
     #[inline]
     pub(crate) fn unsent(&self) -> &[u8] {
-        &self.ready.as_bytes()[self.sent..]
+        &self.shared.as_deref().unwrap_or(&self.ready).as_bytes()[self.sent..]
     }
 
     #[inline]
     pub(crate) fn sent(&mut self, count: usize) {
         self.sent += count;
-        if self.unsent().is_empty() && self.ready.memory() <= KEPT_BYTES {
+        if self.shared.is_some() {
+            if self.unsent().is_empty() {
+                (self.shared, self.sent) = (None, 0);
+            }
+        } else if self.unsent().is_empty() && self.ready.memory() <= KEPT_BYTES {
             self.ready.clear();
             self.sent = 0;
         } else if self.sent >= 3 * self.unsent().len() && self.ready.memory() > KEPT_BYTES {
@@ -243,5 +280,41 @@ impl Replies {
 
     fn gap(&mut self, number: u64) -> Option<&mut Gap> {
         self.waits.get_mut(number.checked_sub(self.first)? as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn long_reply(byte: u8) -> Arc<Writer> {
+        let mut reply = Writer::default();
+        reply.bulk(vec![byte; LEAST_SHARED_BYTES]);
+        Arc::new(reply)
+    }
+
+    #[test]
+    fn a_shared_reply_keeps_its_place_and_is_charged_only_until_it_has_been_sent() {
+        let (first, second) = (long_reply(b'1'), long_reply(b'2'));
+        let expected = [first.as_bytes(), b"+OK\r\n"].concat();
+        for piece in [1, 1000, usize::MAX] {
+            let (mut replies, mut sent) = (Replies::new(Writer::default()), Vec::new());
+            let start = replies.end();
+            assert!(replies.share(&first) && !replies.share(&second));
+            assert_eq!(replies.bytes_since(start), first.len());
+            replies.tail().ok();
+            while !replies.unsent().is_empty() {
+                assert_eq!(replies.backlog(), expected.len() - sent.len());
+                assert_eq!(replies.memory() >= first.len(), sent.len() < first.len());
+                assert!(!replies.share(&second), "it would overtake the output");
+                let count = piece.min(replies.unsent().len());
+                sent.extend(&replies.unsent()[..count]);
+                replies.sent(count);
+                replies.shrink();
+            }
+            assert_eq!((&sent, Arc::strong_count(&first)), (&expected, 1));
+            replies.leave_gap_for_leader();
+            assert!(!replies.share(&second), "it would overtake the gap");
+        }
     }
 }

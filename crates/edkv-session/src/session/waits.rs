@@ -4,14 +4,15 @@
 
 use std::time::Duration;
 
-use ed_raft::{Refusal, Time};
-use edkv_core::family::{Query, Step};
+use ed_raft::Time;
+use edkv_core::family::{Coverage, Query, Step};
 use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Shard, Wait, Withhold};
-use edkv_wire::{ErrorReply, Receipt};
+use edkv_wire::{ErrorReply, Loss, Receipt};
 
 use super::family::FamilyWait;
-use crate::commands::{marks, prefixes, splits};
-use crate::dispatch::{Dialect, route};
+use crate::commands::marks;
+use crate::dispatch::Dialect;
+use crate::dispatch::route::{self, Decision, HeldWait};
 use crate::{BRIEF_HOLD, Call, Caller, Node, forwarding};
 
 /// How long a command waits, unless it has a `TIMEOUT`.
@@ -21,23 +22,27 @@ const OVERSIZED_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a pop waits for its fate once its replica no longer serves. The client of a node that is cut off must go elsewhere.
 const POP_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The error for a receipt that is [retired](Coverage::is_retired).
+const RETIRED_RECEIPT: &str = "this receipt is of a kind that edkv no longer accepts, such as a mark of every shard. Nothing is \
+                               confirmed; take a new mark, and read again";
+
 /// A command that is waiting for a [`DurabilityResult`].
 pub(crate) struct Waiter {
     command: &'static str,
     pub(super) slot: u16,
     /// The shard to ask, if the client has only [made up](crate::Generation::is_made_up) a key for it.
     meant: Option<u32>,
-    /// Whether the key of a sync may lack a prefix.
-    may_lack_prefix: bool,
     kind: Kind,
     query: DurabilityQuery,
     wait: Wait,
     /// The shard that was last asked.
     asked: Option<u32>,
+    /// Whether this is a sync of a whole history that [began in another cluster](Shard::may_be_heir).
+    covers_a_promotion: bool,
     began: Time,
     deadline: Time,
-    /// The deadline moves on for as long as the replica serves.
-    outlasts_stalls: bool,
+    /// The deadline moves on for as long as the replica serves, up to this time.
+    outlasts_stalls_until: Option<Time>,
     /// When the shard first refused the query. The query is held like a command, but suspends no later command.
     held_since: Option<Time>,
     /// `Some` once the receipt has turned out to cover other shards.
@@ -63,42 +68,42 @@ enum End {
     Resolved(DurabilityResult),
     Refused(ErrorReply),
     TimedOut,
+    Forwarded,
 }
 
 /// Withholds the reply that begins at `reply_start` until `receipt` is durable.
 pub(crate) fn await_durable<N: Node>(call: &mut Call<N>, slot: u16, kind: Kind, receipt: Receipt, reply_start: usize) {
-    let (timeout, outlasts_stalls) = match call.ran.withhold {
+    let (timeout, is_pop) = match call.ran.withhold {
         Some(Withhold::OversizedWrite) => (OVERSIZED_WRITE_TIMEOUT, false),
         // `UNKNOWN` would take the place of the job. Our own clients take a longer silence for a dead node.
-        Some(Withhold::Pop) if call.routing.dialect != Dialect::Edkv => {
-            call.routing.library.longest_silence().map_or((POP_TIMEOUT, true), |limit| (limit, false))
-        }
+        Some(Withhold::Pop) if call.routing.dialect != Dialect::Edkv => (POP_TIMEOUT, true),
         _ => (DEFAULT_TIMEOUT, false),
     };
+    let (now, budget) = (call.now.time, call.budget());
     let waiter =
-        Waiter { outlasts_stalls, ..Waiter::new(call, slot, kind, DurabilityQuery::Durable(receipt), timeout) };
+        Waiter::new(call, slot, kind, DurabilityQuery::Durable(receipt), budget.end_of_wait(now, now + timeout));
+    let (wait, outlasts_stalls_until) =
+        (Wait::with_proof(waiter.query, call.ran.proof), is_pop.then(|| budget.end_of_wait(now, Time::NEVER)));
+    let waiter = Waiter { wait, outlasts_stalls_until, ..waiter };
     let number = call.replies.leave_gap(waiter, reply_start);
     poll(call, number);
 }
 
-/// Begins a sync or a fate.
-pub(crate) fn ask<N: Node>(call: &mut Call<N>, key: &[u8], kind: Kind, query: DurabilityQuery, timeout: Duration) {
-    let slot = edkv_wire::slot(key);
-    let (mut waiter, reply_start) = (Waiter::new(call, slot, kind, query, timeout), call.out().len());
+/// Begins a sync or a fate. A `timeout` that the client has chosen may outlast the request's budget.
+pub(crate) fn ask<N: Node>(
+    call: &mut Call<N>,
+    key: &[u8],
+    kind: Kind,
+    query: DurabilityQuery,
+    timeout: Option<Duration>,
+) {
+    let (slot, now) = (edkv_wire::slot(key), call.now.time);
+    let deadline =
+        timeout.map_or_else(|| call.budget().end_of_wait(now, now + DEFAULT_TIMEOUT), |timeout| now + timeout);
+    let (mut waiter, reply_start) = (Waiter::new(call, slot, kind, query, deadline), call.out().len());
     if let DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt) = query {
         waiter.meant = call.routing.generation.is_made_up(key).then_some(receipt.shard);
     }
-    waiter.may_lack_prefix = match query {
-        // A made-up key says nothing of the key that was marked.
-        _ if waiter.meant.is_some() => true,
-        // The mark may have had a doubt on another connection.
-        DurabilityQuery::Sync(Some(_)) => !prefixes::is_whole(call, key),
-        DurabilityQuery::Sync(None) => {
-            let shard = call.node.lock(call.node.shard_of(slot));
-            shard.is_none_or(|mut shard| prefixes::may_lack_prefix(call, key, &mut shard))
-        }
-        _ => false,
-    };
     waiter.request = call.routing.forwarding.as_mut().and_then(|it| it.running_wait.take());
     let number = call.replies.leave_gap(waiter, reply_start);
     if let Err(refusal) = route::check_order(call, slot, false)
@@ -119,12 +124,19 @@ pub(super) fn poll<N: Node>(call: &mut Call<N>, number: u64) {
 }
 
 fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
-    if let (End::Refused(ErrorReply::Moved { .. }), Some(request)) = (&end, waiter.request) {
+    if let (End::Forwarded, Some(request)) = (&end, waiter.request) {
         return forwarding::forward_into(call, number, *request);
     }
     if let (End::Resolved(_) | End::TimedOut, Kind::Sync) = (&end, &waiter.kind) {
         call.caller.count_sync(call.now.time - waiter.began);
     }
+    let end = match end {
+        // Epoch 0 is none of this history's, so no client takes the loss for one of its present receipts.
+        End::Resolved(DurabilityResult::Durable(resume)) if waiter.covers_a_promotion => {
+            End::Resolved(DurabilityResult::Lost(Loss { epoch: 0, last_index: 0, resume }))
+        }
+        end => end,
+    };
     let is_write = matches!(waiter.kind, Kind::DurableWrite);
     let error = match (end, waiter.kind) {
         (End::Resolved(DurabilityResult::Durable(next)), kind) => match kind {
@@ -135,7 +147,7 @@ fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
         },
         (End::Resolved(DurabilityResult::Lost(loss)), _) if waiter.query == DurabilityQuery::Sync(None) => {
             let advice = "An ED.SYNC without a receipt covers the shard's whole history, so it will always fail from now \
-                          on. Send ED.MARK before your commands and give its receipt to ED.SYNC, or set durable_keys";
+                          on. Send ED.MARK in a transaction with your commands and give its receipt to ED.SYNC, or set durable_keys";
             ErrorReply::Other(format!("{}. {advice}", ErrorReply::Lost(loss)).into())
         }
         (End::Resolved(DurabilityResult::Lost(loss)), _) => ErrorReply::Lost(loss),
@@ -149,10 +161,11 @@ fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
             ErrorReply::Unknown("no majority confirmed the write in time; it may or may not survive".into())
         }
         (End::Refused(refusal), _) => refusal,
-        (End::TimedOut, _) => ErrorReply::Timeout("no result yet; ask again, from the same receipt".into()),
+        (End::TimedOut | End::Forwarded, _) => route::no_result_yet(),
     };
     call.caller.count_late_error(waiter.command, &error);
     call.pushes.outbox.cancel(number);
+    let error = call.routing.unless_it_repeats_its_pipeline(error);
     let reply = call.replies.reply_in(number);
     reply.clear();
     if is_write { reply.error(call.routing.library.as_outage(&error.to_string())) } else { reply.error(error) }
@@ -176,20 +189,20 @@ fn conclude(shard: &Shard, query: DurabilityQuery, result: DurabilityResult) -> 
 }
 
 impl Waiter {
-    fn new<N: Node>(call: &Call<N>, slot: u16, kind: Kind, query: DurabilityQuery, timeout: Duration) -> Self {
+    fn new<N: Node>(call: &Call<N>, slot: u16, kind: Kind, query: DurabilityQuery, deadline: Time) -> Self {
         let (command, began) = (call.command_name(), call.now.time);
         Self {
             command,
             slot,
             meant: None,
-            may_lack_prefix: false,
             kind,
             query,
             wait: Wait::new(query),
             asked: None,
+            covers_a_promotion: false,
             began,
-            deadline: began + timeout,
-            outlasts_stalls: false,
+            deadline,
+            outlasts_stalls_until: None,
             held_since: None,
             family: None,
             request: None,
@@ -218,14 +231,17 @@ impl Waiter {
         let (query, of_key) = (self.query, self.locate(call.node));
         let issuer = if let DurabilityQuery::Durable(own) = query { Some(own.shard) } else { None };
         let Some(mut shard) = call.node.lock(issuer.unwrap_or(of_key)) else {
-            return Some(End::Refused(route::reply(call, self.slot, Refusal::NotLeader(None))));
+            return End::of(route::send_on(call, self.slot, self.as_held(call.now.time)));
         };
-        let (kin, of_mark) =
-            (|| marks::kin_of(call.node, &shard), || marks::family_of_key(call.node, &shard, self.may_lack_prefix));
-        let read = Query::new(query, &shard, kin, of_mark, call.routing.generation.takes_any_history());
+        if let DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt) = query
+            && Coverage::is_retired(receipt, &shard)
+        {
+            return Some(End::Refused(ErrorReply::Err(RETIRED_RECEIPT.into())));
+        }
+        let read = Query::new(query, &shard, || marks::kin_of(call.node, &shard));
         // A barrier is of one shard only.
         if self.asked.replace(shard.number()) != Some(shard.number()) || self.wait.query() != read.for_shard {
-            self.wait = Wait::new(read.for_shard);
+            self.wait = Wait::with_proof(read.for_shard, self.wait.proof());
         }
         if issuer.is_none() && !shard.owns(self.slot) {
             let until = route::next_look(self.began, call.now.time).min(self.deadline);
@@ -234,9 +250,10 @@ impl Waiter {
         }
         let refusal = match shard.ask(call.now, &mut self.wait) {
             Ok(Some(result)) => {
-                if let (DurabilityQuery::Sync(None), Err(refusal)) = (query, splits::check_client(call, &shard)) {
+                if let (None, Err(refusal)) = (issuer, shard.check_writer(call.routing.link)) {
                     return Some(End::Refused(refusal));
                 }
+                self.covers_a_promotion = query == DurabilityQuery::Sync(None) && shard.may_be_heir();
                 match read.judge(&shard, result) {
                     Step::Done(result) => return Some(conclude(&shard, query, result)),
                     Step::Count(judging) => self.family = Some(Box::new(FamilyWait::new(judging))),
@@ -244,10 +261,23 @@ impl Waiter {
                 drop(shard);
                 return self.ask(call, number);
             }
-            Ok(None) if self.outlasts_stalls && !call.node.is_stopping() && shard.is_serving(call.now) => {
-                self.deadline = call.now.time + POP_TIMEOUT;
+            // A stopped shard gets no ack.
+            Ok(None)
+                if shard.is_remote()
+                    && shard.is_serving(call.now)
+                    && let Err(refusal) = shard.check_writer(call.routing.link) =>
+            {
+                return Some(End::Refused(refusal));
+            }
+            Ok(None)
+                if let Some(last) = self.outlasts_stalls_until.filter(|&last| call.now.time < last)
+                    && !call.node.is_stopping()
+                    && shard.is_serving(call.now) =>
+            {
+                self.deadline = last.min(call.now.time + POP_TIMEOUT);
                 // The end of a lease wakes nobody.
-                shard.wake_for(call.caller.id(), Awaited::Durability(self.wait), call.now.time + BRIEF_HOLD, waker());
+                let until = last.min(call.now.time + BRIEF_HOLD);
+                shard.wake_for(call.caller.id(), Awaited::Durability(self.wait), until, waker());
                 return None;
             }
             Ok(None) if is_late => return Some(End::TimedOut),
@@ -257,11 +287,21 @@ impl Waiter {
             }
             Err(refusal) => refusal,
         };
-        let since = *self.held_since.get_or_insert(call.now.time);
-        Some(match route::hold(call, shard, self.slot, refusal, since, self.deadline, waker).err()? {
-            // Some libraries give up a cluster that says so, and the hold has not run out.
-            ErrorReply::ClusterDown(_) if is_late && call.routing.dialect == Dialect::Redis => End::TimedOut,
-            refusal => End::Refused(refusal),
-        })
+        End::of(route::hold(call, shard, self.slot, refusal, Some(self.as_held(call.now.time)), waker))
+    }
+
+    fn as_held(&mut self, now: Time) -> HeldWait {
+        let since = *self.held_since.get_or_insert(now);
+        HeldWait { since, until: self.deadline, may_be_forwarded: self.request.is_some() }
+    }
+}
+
+impl End {
+    fn of(decision: Decision) -> Option<Self> {
+        match decision {
+            Decision::Hold => None,
+            Decision::Forward => Some(Self::Forwarded),
+            Decision::Reply(error, _) => Some(Self::Refused(error)),
+        }
     }
 }

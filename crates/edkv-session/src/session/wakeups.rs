@@ -23,6 +23,8 @@ pub(crate) enum Ticket {
     Room,
     /// A leader has answered a forwarded command, or it is time to look at those.
     Forwarding,
+    /// A client has had its time to answer an `ASK`.
+    Patience,
 }
 
 pub(crate) struct Wakeups(Arc<Mutex<Shared>>);

@@ -9,11 +9,13 @@ use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
 use edkv_core::errand::{Answer, Errand};
 use edkv_core::family::{Census, Counts, Family};
 use edkv_core::node::{Conditions, Resources, Round};
-use edkv_core::replica::{FirstReplica, Now, Shard, Start, create_replicas};
+use edkv_core::replica::{FirstReplica, FlushToken, Now, Shard, Start, create_replicas};
 use edkv_log::{FreshnessMarker, MemDisk, Options, Owner};
 use edkv_push::Hub;
 use edkv_script::{Clocks, Scripts};
-use edkv_session::{Caller, Command, Flags, Lull, Node, Permissions, Right, Table, reply_row, tracking_rows};
+use edkv_session::{
+    Args, Call, Caller, Command, Flags, Greeting, Lull, Node, Permissions, Pipe, Right, Table, reply_row, tracking_rows,
+};
 use edkv_store::FeedSetting;
 use edkv_wire::SlotMap;
 
@@ -21,8 +23,30 @@ const UNCOUNTED_BYTES: u64 = 16 << 10;
 
 static SLOTS: LazyLock<SlotMap> = LazyLock::new(|| SlotMap::even(2));
 static TABLE: LazyLock<Table<LoneNode>> = LazyLock::new(|| {
-    Table::new([Command::with_subcommands("client", Flags::NONE, tracking_rows().into_iter().chain([reply_row()]))])
+    let client = Command::with_subcommands("client", Flags::NONE, tracking_rows().into_iter().chain([reply_row()]));
+    Table::new([client, Command::new("greet", 2, Flags::NONE, greet)])
 });
+
+/// `GREET library`: stands for the requests by which that library shows itself to a server.
+fn greet(call: &mut Call<LoneNode>, args: Args) -> edkv_session::Result {
+    match args[1] {
+        b"fred" => [Greeting::ClientId, Greeting::ServerInfo].into_iter().for_each(|it| call.note_greeting(it)),
+        name => call.note_greeting(Greeting::Name(name)),
+    }
+    call.ok()
+}
+
+/// What the node has been told of a cluster around it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct News {
+    /// The node acts as if it had no replica.
+    pub(crate) hides_replicas: bool,
+    /// Another node, which leads every shard.
+    pub(crate) leader: Option<NodeId>,
+    pub(crate) leader_has_died: bool,
+    pub(crate) last_leader: Option<NodeId>,
+    pub(crate) cannot_elect: bool,
+}
 
 pub(crate) struct LoneNode {
     /// In one cell, so that a session that takes a second lock panics.
@@ -32,6 +56,12 @@ pub(crate) struct LoneNode {
     hub: Arc<Hub>,
     pub(crate) clock_readings: Cell<usize>,
     pub(crate) limit_readings: Cell<usize>,
+    pub(crate) news: Cell<News>,
+    /// No flush ends before this time.
+    pub(crate) stalled_until: Cell<Time>,
+    unflushed: RefCell<Vec<(u32, FlushToken)>>,
+    /// How often a session has tried to reach another node. None can be reached.
+    pub(crate) dials: Cell<usize>,
 }
 
 /// A client with every right.
@@ -39,11 +69,21 @@ pub(crate) struct Anybody(pub(crate) u64, pub(crate) Permissions);
 
 impl LoneNode {
     pub(crate) fn start() -> Self {
+        let node = Self::among(1);
+        while !node.shards.borrow().iter().all(|shard| shard.is_serving(node.now()) && shard.store().feed().is_on()) {
+            node.run_round(100);
+        }
+        node
+    }
+
+    /// A node that is the first of so many `voters`, and has run no round. The others never answer.
+    pub(crate) fn among(voters: u32) -> Self {
         let (disk, tmpfs, owner) = (MemDisk::new(), MemDisk::new(), Owner { cluster: "fuzz".into(), node: 0 });
         let open = |seed| {
             edkv_log::open(Arc::new(disk.clone()), FreshnessMarker::on(&tmpfs), &owner, Options::default(), seed)
         };
-        let first = |shard| FirstReplica { shard, voters: vec![NodeId(0)], chunks: Vec::new(), is_restored: false };
+        let voters = Vec::from_iter((0..voters).map(NodeId));
+        let first = |shard| FirstReplica { shard, voters: voters.clone(), chunks: Vec::new(), is_restored: false };
         create_replicas(&mut open(1).unwrap().0, HistoryId(1), SLOTS.shards().map(first)).unwrap();
         let (log, hub, now) = (open(2).unwrap().1, Hub::new(0), Now { time: Time::ZERO, unix_ms: 1000 });
         let start = |shard| {
@@ -56,18 +96,18 @@ impl LoneNode {
             shard
         };
         let shards = RefCell::new(SLOTS.shards().map(start).collect());
-        let node = Self {
+        Self {
             shards,
             now: now.into(),
             scripts: Scripts::new(Clocks::SYSTEM, 0),
             hub,
             clock_readings: 0.into(),
             limit_readings: 0.into(),
-        };
-        while !node.shards.borrow().iter().all(|shard| shard.is_serving(node.now()) && shard.store().feed().is_on()) {
-            node.run_round(100);
+            news: Cell::default(),
+            stalled_until: Cell::default(),
+            unflushed: RefCell::default(),
+            dials: 0.into(),
         }
-        node
     }
 
     /// Moves the clocks, and polls no shard.
@@ -91,8 +131,13 @@ impl LoneNode {
             };
             let mut round = Round::default();
             round.poll(shard, conditions);
-            round.deliver(shard.number(), |_, _| unreachable!("there is no peer"));
-            round.tokens.into_iter().for_each(|(_, token)| shard.flushed(now, token));
+            round.deliver(shard.number(), |_, _| ());
+            let mut unflushed = self.unflushed.borrow_mut();
+            unflushed.append(&mut round.tokens);
+            let number = shard.number();
+            for (_, token) in unflushed.extract_if(.., |it| it.0 == number && now.time >= self.stalled_until.get()) {
+                shard.flushed(now, token);
+            }
             shard.take_usage();
         }
     }
@@ -136,7 +181,8 @@ impl Node for LoneNode {
     }
 
     fn lock(&self, shard: u32) -> Option<RefMut<'_, Shard>> {
-        RefMut::filter_map(self.shards.borrow_mut(), |shards| shards.get_mut(shard as usize)).ok()
+        let locked = RefMut::filter_map(self.shards.borrow_mut(), |shards| shards.get_mut(shard as usize));
+        locked.ok().filter(|_| !self.news.get().hides_replicas)
     }
 
     fn lock_to_serve(&self, shard: u32, _: Now, may_write: bool, lull: &mut Lull) -> Option<RefMut<'_, Shard>> {
@@ -157,16 +203,42 @@ impl Node for LoneNode {
         self.shards.borrow().get(shard as usize).map(look)
     }
 
+    /// Every timer ends at once.
+    fn wake_after(&self, _: Duration, _: Waker) -> bool {
+        true
+    }
+
     fn redirection(&self, _: u32, _: Now) -> Refusal {
-        Refusal::NotLeader(None)
+        Refusal::NotLeader(self.news.get().leader)
     }
 
-    fn address_to_ask(&self, _: u32, _: Option<NodeId>) -> Option<String> {
+    fn last_leader(&self, _: u32) -> Option<NodeId> {
+        self.news.get().last_leader
+    }
+
+    fn known_leader(&self, _: u32) -> Option<NodeId> {
+        self.news.get().leader
+    }
+
+    fn has_died(&self, _: NodeId) -> bool {
+        self.news.get().leader_has_died
+    }
+
+    fn dial_as(&self, _: NodeId, _: &str) -> Option<Box<dyn Pipe>> {
+        self.dials.update(|count| count + 1);
         None
     }
 
-    fn client_address(&self, _: NodeId) -> Option<String> {
-        None
+    fn address_to_ask(&self, _: u32, leader: Option<NodeId>) -> Option<String> {
+        self.client_address(leader.or(self.news.get().leader)?)
+    }
+
+    fn own_address(&self, _: u32) -> Option<String> {
+        self.client_address(NodeId(0))
+    }
+
+    fn client_address(&self, node: NodeId) -> Option<String> {
+        Some(if node == NodeId(0) { "self:1" } else { "other:1" }.into())
     }
 
     fn every_shard_if_held(&self) -> Option<Vec<u32>> {
@@ -174,7 +246,7 @@ impl Node for LoneNode {
     }
 
     fn cannot_elect(&self, _: u32) -> bool {
-        false
+        self.news.get().cannot_elect
     }
 
     fn shards_mastered(&self, _: Now) -> Vec<u32> {
@@ -186,7 +258,7 @@ impl Node for LoneNode {
     }
 
     fn other_leader(&self, _: u32, _: Now) -> Option<NodeId> {
-        None
+        self.news.get().leader
     }
 
     fn led_elsewhere_since(&self, _: u32, _: Now) -> Option<Time> {
@@ -205,8 +277,12 @@ impl Node for LoneNode {
         unreachable!("no shard is split")
     }
 
-    fn recent_counts(&self, _: Family, _: Time, _: Now) -> Option<Counts> {
+    fn recent_counts(&self, _: Family) -> Counts {
         unreachable!("no shard is split")
+    }
+
+    fn cluster_version(&self) -> edkv_wire::Version {
+        edkv_wire::Versions::of_build().newest
     }
 
     fn send_errand(&self, _: NodeId, _: u32, _: Errand, _: Waker) -> Arc<OnceLock<Answer>> {

@@ -67,7 +67,7 @@ impl TimeFormat {
     fn deadline(self, time: i64, call: &Call) -> Result<i64> {
         // Count a lifetime of zero or less from the earliest possible time, so that the key expires at once.
         let origin = match (self.from_now, time > 0) {
-            (false, _) => 0,
+            (false, _) => call.transaction.start_of_unix_time()?,
             (true, true) => call.transaction.start_of_lifetime()?,
             (true, false) => call.transaction.now_ms(),
         };
@@ -108,7 +108,7 @@ fn pexpireat(call: Call) -> Result {
 
 fn expire_by(call: Call, format: TimeFormat) -> Result {
     let key = call.args[0];
-    let conditions = Conditions::parse(&call.args[2..])?;
+    let conditions = Conditions::parse(&call.args[2..], &call)?;
     let new = format.deadline(integer(call.args[1])?, &call)?.max(0) as u64;
     let allowed = call.transaction.get(key)?.is_some_and(|record| conditions.allow(record.expires_at(), new));
     if allowed {
@@ -164,7 +164,7 @@ pub(crate) struct Conditions {
 }
 
 impl Conditions {
-    pub(crate) fn parse(options: &[&[u8]]) -> Result<Self> {
+    pub(crate) fn parse(options: &[&[u8]], call: &Call) -> Result<Self> {
         let mut all = Self::default();
         for option in options {
             match keyword(option).as_str() {
@@ -180,6 +180,10 @@ impl Conditions {
         } else if all.gt && all.lt {
             Err(Error::reply("ERR GT and LT options at the same time are not compatible"))
         } else {
+            if all.gt {
+                // Like an absolute deadline, this must not rest on a postponement that may be taken back.
+                call.transaction.start_of_unix_time()?;
+            }
             Ok(all)
         }
     }

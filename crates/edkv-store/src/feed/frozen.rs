@@ -31,7 +31,7 @@ impl FrozenKeys {
         if !self.snapshot.next_chunk_of(PART_BYTES, &mut chunk) {
             return None;
         }
-        for (change, encoded) in decode::<Change>(&chunk) {
+        for (change, encoded) in decode::<Change>(&chunk).filter(|(change, _)| change.kind != Kind::Once) {
             effect.extend_from_slice(encoded);
             // In the feed, no change of an element carries its key's expiry.
             if change.kind != Kind::String && change.expires_at.is_some() {

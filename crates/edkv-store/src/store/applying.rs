@@ -83,15 +83,16 @@ impl Store {
     /// Applies the changes of whole entries. Stops before the first entry for which no `work` is left, and returns that
     /// entry's index.
     fn apply(&mut self, changes: &[Decoded], work: &mut Work, garbage: &mut Garbage) -> Option<u64> {
-        let (table, mut entry) = (&mut self.keyspace.table, None);
+        let mut entry = None;
         for batch in changes.chunks(BATCH_KEYS) {
-            prefetch(table, batch.iter());
+            prefetch(&self.keyspace.table, batch.iter());
             for decoded @ Decoded { change, encoded, index, .. } in batch {
                 // Never stop inside an entry. The leader has already bounded each entry's work.
                 if work.is_spent() && entry != Some(*index) {
                     return Some(*index);
                 }
                 entry = Some(*index);
+                let table = &mut self.keyspace.table;
                 _ = work.pay(change.cost(table, decoded.key()));
                 if let Undo::Held(old) = decoded.apply(table) {
                     garbage.keep_if_large(*old);
@@ -99,14 +100,33 @@ impl Store {
                 self.watches.invalidate(encoded);
                 self.watched_slots.apply(change);
                 self.durable_keys.apply(change);
+                if change.kind == Kind::Once {
+                    self.keyspace.ids.apply(self.keyspace.table.hasher(), change, encoded);
+                } else if change.kind.is_of_standbys() {
+                    self.apply_role_or_relayed(change, work, garbage);
+                }
             }
         }
         None
     }
 
+    /// Applies all the `changes` in a standby's batch, and then charges `work` for them.
+    pub(super) fn apply_nested(&mut self, changes: &[u8], work: &mut Work, garbage: &mut Garbage) {
+        let (table, mut ample) = (&self.keyspace.table, Work::UNLIMITED);
+        let changes = Vec::from_iter(decode::<Change>(changes).map(|(change, encoded)| Decoded {
+            change,
+            hash: table.key(change.key).hash,
+            encoded,
+            index: 0,
+        }));
+        self.apply(&changes, &mut ample, garbage);
+        changes.iter().filter(|it| it.change.kind == Kind::Ceiling).for_each(|it| self.ceiling.load(it.change.body));
+        _ = work.pay(Work::UNLIMITED.left() - ample.left());
+    }
+
     /// Loads one chunk of a snapshot. The store must hold nothing but earlier chunks. Without a feed, any order will do.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
-        let (table, mut changes) = (&mut self.keyspace.table, Vec::new());
+        let (table, mut changes) = (&self.keyspace.table, Vec::new());
         decode_checked(chunk, |change, encoded| {
             changes.push(Decoded { change, hash: table.key(change.key).hash, encoded, index: 0 })
         })?;
@@ -119,6 +139,12 @@ impl Store {
                 self.feed.load(change.body, &mut Garbage::default());
             } else if change.kind == Kind::Ceiling {
                 self.ceiling.load(change.body);
+            } else if change.kind == Kind::Role {
+                self.role.apply(change);
+            } else if change.kind == Kind::Once {
+                self.keyspace.ids.apply(self.keyspace.table.hasher(), change, decoded.encoded);
+            } else if change.kind.is_of_standbys() {
+                self.load_relayed(change);
             } else if change.kind == Kind::Split {
                 crate::Decision::from_body(change.body).into_iter().for_each(|it| self.splits.note(it));
             } else {
@@ -126,7 +152,7 @@ impl Store {
             }
         }
         self.ceiling.is_loaded |= !of_keys.is_empty();
-        load(table, of_keys);
+        load(&mut self.keyspace.table, of_keys);
         Ok(())
     }
 }

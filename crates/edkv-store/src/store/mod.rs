@@ -1,31 +1,34 @@
 //! The store's public interface.
 
 mod applying;
+mod following;
+mod increments;
+mod prefetching;
 mod splitting;
 
 use std::borrow::Cow;
-use std::mem::offset_of;
 use std::sync::Arc;
 
 use edkv_wire::Version;
 use edkv_wire::resp::Writer;
+use edkv_wire::standby::RoleOrder;
 
+pub use self::increments::Increment;
 use crate::ceiling::Ceiling;
 use crate::commands::Spec;
 use crate::durable_keys::{DurableKeys, DurableRule};
-use crate::effect::{Change, DecodeError, Effect, Kind, decode, validate};
+use crate::effect::{DecodeError, Effect, Kind, validate};
 use crate::feed::Feed;
 use crate::garbage::Garbage;
 use crate::keyspace::Keyspace;
 use crate::record::{Kept, Record};
+use crate::role::LoggedRole;
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 use crate::splits::Splits;
-use crate::table::prefetch::{Fetches, HashedKey, Prefetch};
+use crate::table::prefetch::HashedKey;
 use crate::table::{Hasher, Relocation};
 use crate::transaction::{Context, Growth, MustWait, Outcome, Scratch, Transaction, Want};
-use crate::types::ElementPrefetch;
-use crate::undo::Target;
 use crate::watch::{Watch, Watches};
 use crate::watched_slots::WatchedSlots;
 use crate::work::{TooMuchWork, Work};
@@ -38,6 +41,8 @@ pub struct Store {
     watches: Watches,
     watched_slots: WatchedSlots,
     durable_keys: DurableKeys,
+    role: LoggedRole,
+    following: Option<Box<following::Following>>,
     splits: Splits,
     scratch: Scratch,
     /// The last speculative entry that holds a [setting](Kind::is_setting).
@@ -66,6 +71,11 @@ pub enum CommitError {
 }
 
 impl Store {
+    /// The text of `note`, unless a change of it is speculative.
+    pub fn durable_note(&self, note: crate::Note) -> Option<&[u8]> {
+        note.durable_text(&self.keyspace.ids)
+    }
+
     /// An empty store. `seed` must be secret, so that clients cannot choose keys that collide. Replicas may have
     /// different seeds. A store is deterministic for a given seed.
     pub fn new(seed: u64) -> Self {
@@ -80,6 +90,8 @@ impl Store {
             watches,
             watched_slots,
             durable_keys: DurableKeys::default(),
+            role: LoggedRole::default(),
+            following: None,
             splits: Splits::default(),
             scratch,
             last_setting: 0,
@@ -196,7 +208,7 @@ impl Store {
     pub fn clear(&mut self, context: Context) -> Result<Outcome, MustWait> {
         let outcome = self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.clear())?;
         // Any of the deleted keys may have been a durable key.
-        if outcome.has_effect && !self.durable_rule().patterns.is_empty() {
+        if outcome.has_effect && (!self.durable_rule().patterns.is_empty() || self.is_remote()) {
             self.last_durable_write = context.index;
         }
         Ok(outcome)
@@ -204,13 +216,23 @@ impl Store {
 
     /// The Unix millisecond from which [`Self::expire`] may have work. The time can be early, but is never late.
     pub fn next_expiry(&self) -> Option<u64> {
-        [self.keyspace.table.next_expiry(), self.ceiling.next_renewal()].into_iter().flatten().min()
+        let times = [self.keyspace.table.next_expiry(), self.keyspace.ids.next_expiry(), self.ceiling.next_renewal()];
+        times.into_iter().flatten().min().filter(|_| self.expires_keys())
     }
 
     /// Whether [`Self::next_expiry`] is no later than `now_ms`.
     #[inline(always)]
     pub fn has_expiry_by(&self, now_ms: u64) -> bool {
-        self.keyspace.table.has_expiry_by(now_ms) || self.ceiling.next_renewal().is_some_and(|due| due <= now_ms)
+        (self.keyspace.table.has_expiry_by(now_ms)
+            || self.keyspace.ids.has_expiry_by(now_ms)
+            || self.ceiling.next_renewal().is_some_and(|due| due <= now_ms))
+            && self.expires_keys()
+    }
+
+    /// A copy waits for its source's deletions. The source may have put a deadline off.
+    #[inline(always)]
+    fn expires_keys(&self) -> bool {
+        self.following.is_none() || mutant::on("expire-on-a-standby")
     }
 
     /// Speculatively deletes up to `budget` expired keys, or twice as many members. A budget of 64 takes tens of microseconds. Call again until
@@ -224,6 +246,27 @@ impl Store {
         }
         self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.expire(budget))
             .is_ok_and(|it| it.has_effect)
+    }
+
+    /// Postpones the deadlines that `effect` has set by `ms.1` in all, in place of the `ms.0` of an earlier call. Leaves
+    /// those that have been replaced since. The time of `context` must be zero, so that no deadline has passed.
+    ///
+    /// This only completes the write that made `effect`, so it breaks no watch.
+    pub fn postpone(
+        &mut self,
+        context: Context,
+        version: Version,
+        effect: &[u8],
+        ms: (u64, u64),
+    ) -> Result<Outcome, MustWait> {
+        let watches = std::mem::take(&mut self.watches);
+        let outcome = self.execute_all(context, &mut Writer::default(), |transaction, _| {
+            transaction.limit_version(version);
+            transaction.limit_work(Work::UNLIMITED);
+            transaction.postpone(effect, ms);
+        });
+        self.watches = watches;
+        outcome
     }
 
     /// The effect of the last command, if it had one. Call this once. A large effect is moved out, so that the log need not
@@ -282,78 +325,11 @@ impl Store {
         for (index, effect) in effects {
             self.watched_slots.commit(index);
             self.durable_keys.commit(effect);
+            self.commit_role_or_relayed(effect, &mut garbage);
             self.feed.commit(index, effect, &mut garbage);
             self.ceiling.commit(effect);
         }
         Ok(garbage)
-    }
-
-    /// Hashes `key`, which must be in `slot`.
-    #[inline]
-    pub fn hash_key<'k>(&self, key: &'k [u8], slot: u16) -> HashedKey<'k> {
-        HashedKey::new(self.keyspace.table.hasher(), key, slot)
-    }
-
-    /// Adds the next step on the way to a key to `fetches`. Returns whether more steps remain.
-    /// Call this for several keys in turn, so that their cache misses overlap.
-    #[inline(always)]
-    pub fn prefetch(&self, key: &mut Prefetch, fetches: &mut Fetches) -> bool {
-        self.keyspace.table.prefetch(key, fetches)
-    }
-
-    /// [`Self::prefetch`] for each of `keys`. Returns whether more steps remain for any.
-    #[inline(never)]
-    pub fn prefetch_each(&self, keys: &mut [Prefetch], fetches: &mut Fetches) -> bool {
-        let mut goes_on = false;
-        for key in keys {
-            goes_on |= self.prefetch(key, fetches);
-        }
-        goes_on
-    }
-
-    /// What else to prefetch for a command, after the last step for its first `key`: an element of a large collection.
-    #[inline(always)]
-    pub fn element_to_prefetch<'a>(
-        &self,
-        key: &HashedKey,
-        spec: &Spec,
-        args: &[&'a [u8]],
-    ) -> Option<ElementPrefetch<'a>> {
-        let (wants, table) = (spec.wants?, &self.keyspace.table);
-        let hash = key.for_table(table)?.hash;
-        table.likely_collection(hash)?;
-        Some(ElementPrefetch::new(hash, wants(args)?))
-    }
-
-    /// Like [`Self::prefetch`], for an element.
-    #[inline]
-    pub fn prefetch_element(&self, element: &mut ElementPrefetch, fetches: &mut Fetches) -> bool {
-        element.step_in(&self.keyspace.table, fetches)
-    }
-
-    /// Adds to `fetches` what says whether each of `keys` has a speculative write. This takes only one step.
-    #[inline]
-    pub fn prefetch_last_writes(&self, keys: &[Prefetch], fetches: &mut Fetches) {
-        self.keyspace.prefetch_last_writes(keys.iter().map(Prefetch::hash), fetches);
-    }
-
-    /// Starts to fetch what any command uses of the store at `this`, whatever its keys. Reads no memory.
-    #[inline(always)]
-    pub fn prefetch_for_command(this: *const Self, writes: bool) {
-        if writes {
-            Keyspace::claim(this.wrapping_byte_add(offset_of!(Self, keyspace)).cast());
-            Scratch::claim(this.wrapping_byte_add(offset_of!(Self, scratch)).cast());
-        }
-        crate::table::prefetch::fetch(this, size_of::<Self>());
-    }
-
-    /// Goes one pointer further than [`Self::prefetch_for_command`].
-    #[inline(always)]
-    pub fn prefetch_heap_for_command(&self, writes: bool) {
-        self.keyspace.prefetch_heap(writes);
-        if writes {
-            self.scratch.prefetch_for_write();
-        }
     }
 
     /// Rolls back to the committed state, and breaks every watch. If a dropped entry commits later, [`Self::commit`]
@@ -380,33 +356,33 @@ impl Store {
 
     /// Captures the committed state, which can then be read on any thread.
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot::new(
+        let role = if mutant::on("snapshot-without-the-role") { Vec::new() } else { self.role.to_chunk() };
+        self.with_progress(Snapshot::new(
             self.keyspace.committed(),
             self.feed.snapshot(),
-            [self.ceiling.snapshot().as_deref().unwrap_or_default(), &self.splits.to_chunk()].concat(),
+            [self.ceiling.snapshot().as_deref().unwrap_or_default(), &self.splits.to_chunk(), &role].concat(),
             self.watched_slots.committed().clone(),
             self.durable_rule().clone(),
             self.snapshots.clone(),
-        )
+        ))
+        .with_ids(self.keyspace.ids.committed(self.keyspace.table.hasher()))
     }
 
     /// The keys that the committed state would have if the validated effects of `tail` were committed too. The store is
     /// left as it is.
     pub fn snapshot_with(&self, tail: Vec<Effect>) -> Snapshot {
-        let committed = self.keyspace.committed();
         let rule = tail.iter().rev().find_map(|effect| DurableRule::in_chunk(effect));
         let rule = rule.unwrap_or_else(|| self.durable_rule().clone());
+        let (fork, (ids, ids_with_tail)) = (self.fork(), std::sync::mpsc::sync_channel(1));
         let with_tail = move || {
-            let mut table = committed();
-            for (change, encoded) in tail.iter().flat_map(|effect| decode::<Change>(effect)) {
-                if !matches!(change.kind, Kind::Feed | Kind::Ceiling) {
-                    let key = table.key(change.key);
-                    change.apply(Target::for_good(&mut table, key), encoded);
-                }
-            }
-            table
+            let mut store = fork();
+            let effects = tail.iter().zip(1..).map(|(effect, index)| (index, &effect[..]));
+            store.commit_all(effects, &mut { Work::UNLIMITED }).expect("nothing is speculative");
+            _ = ids.send(store.keyspace.ids.committed(store.keyspace.table.hasher())());
+            store.keyspace.table
         };
         Snapshot::new(with_tail, Default::default(), Vec::new(), Default::default(), rule, self.snapshots.clone())
+            .with_ids(move || ids_with_tail.try_recv().expect("the keys are read first"))
     }
 
     /// Whether a snapshot is being read. If so, a write may not free the value that it replaces.
@@ -440,20 +416,62 @@ impl Store {
         &self.watched_slots
     }
 
+    /// The role that has committed, unless the shard has always been a primary.
+    #[inline]
+    pub fn role(&self) -> Option<RoleOrder> {
+        self.role.0
+    }
+
     /// The rule for durable keys that has committed.
     pub fn durable_rule(&self) -> &DurableRule {
         self.durable_keys.committed()
     }
 
-    /// Puts `rule` in force here before it has committed, unless a later rule is.
+    /// Puts `rule` in force here before it has committed, unless a later rule is. Only its commit ends `durability remote`.
     #[inline]
     pub fn announce_durable_rule(&mut self, rule: &DurableRule) {
         self.durable_keys.announce(rule);
     }
 
+    /// Whether any key is a durable key, for any user.
+    pub fn has_durable_keys(&self) -> bool {
+        self.durable_keys.matcher().is_some()
+    }
+
+    /// Whether `key` is a durable key for every user.
+    pub fn is_durable_key(&self, key: &[u8]) -> bool {
+        self.durable_keys.matcher().is_some_and(|rule| rule.matches(key, &mut crate::Work::LIGHT.clone()))
+    }
+
+    /// The same for any key, in a form that a running transaction can use.
+    pub fn durable_patterns(&self) -> crate::DurablePatterns {
+        self.durable_keys.patterns()
+    }
+
+    /// Whether any key is [hidden](Self::is_hidden).
+    pub fn has_hidden_keys(&self) -> bool {
+        self.keyspace.ids.hide_any_key()
+    }
+
+    /// Whether a read of `key` waits for a write with an id to commit.
+    pub fn is_hidden(&self, key: &[u8]) -> bool {
+        self.has_hidden_keys() && self.keyspace.ids.hidden_until(self.keyspace.table.key(key).hash).is_some()
+    }
+
     /// Whether every key is a durable key for `user`.
     pub fn has_durable_user(&self, user: &str) -> bool {
         self.durable_keys.matcher().is_some_and(|rule| rule.has_user(user))
+    }
+
+    /// Whether the rule in force says `durability remote`.
+    #[inline]
+    pub fn is_remote(&self) -> bool {
+        self.durable_keys.is_remote()
+    }
+
+    /// The last entry of this leader that has changed a durable key, or 0.
+    pub fn last_durable_write(&self) -> u64 {
+        self.last_durable_write
     }
 
     /// The last speculative entry that has changed a durable key.
@@ -506,6 +524,21 @@ impl Store {
         self.keyspace.table.any(self.scratch.random()).map(Record::key)
     }
 
+    /// Whether any key or user is durable, and so might [use the reserve](Transaction::open_reserve).
+    pub fn has_reserve(&self) -> bool {
+        self.durable_keys.matcher().is_some()
+    }
+
+    /// One key in `every`, each with an estimate of the memory of all the keys that it stands for. `chance` chooses which.
+    pub fn sample_memory(&self, every: usize, chance: usize) -> impl Iterator<Item = (&[u8], usize)> {
+        let table = &self.keyspace.table;
+        table.sample(every, chance % every).map(move |record| {
+            // A key that is too large to have so many equals stands only for itself.
+            let all = Some(record.memory() * every).filter(|&bytes| bytes <= table.memory());
+            (record.key(), all.unwrap_or(record.memory()))
+        })
+    }
+
     /// The cursor of a collection's scan that the last [`Self::read_only`] has begun again, since it was of another order.
     pub fn foreign_cursor(&self) -> Option<u64> {
         self.keyspace.foreign_cursor
@@ -547,11 +580,16 @@ impl Store {
         self.len() == 0
     }
 
-    /// The heap bytes of the keys, the values and the feed, speculation included. A copy of a collection counts in full,
+    /// The heap bytes of the keys, the values, the ids and the feed, speculation included. A copy of a collection counts in full,
     /// because it shares its elements only until a restart.
     #[inline]
     pub fn memory(&self) -> usize {
-        self.keyspace.table.memory() + self.feed.memory()
+        self.keyspace.table.memory() + self.keyspace.ids.memory() + self.feed.memory() + self.staged_memory()
+    }
+
+    /// How many ids of writes that are safe to repeat there are, and their part of [`Self::memory`].
+    pub fn ids(&self) -> (usize, usize) {
+        (self.keyspace.ids.len(), self.keyspace.ids.memory())
     }
 
     /// The part of [`Self::memory`] that a pass of [`Self::relocate`] would free, or most of it.

@@ -22,8 +22,12 @@ impl Store {
 
         let mut child = Self::new(self.keyspace.table.hasher().seed);
         child.keyspace.table = self.keyspace.table.split_off(split.at);
+        if !mutant::on("child-without-ids") {
+            child.keyspace.ids = self.keyspace.ids.split_off(split.at);
+        }
         (child.splits, child.version) = (self.splits.clone(), self.version);
         child.splits.turn_to_child();
+        child.role = if mutant::on("child-without-the-role") { child.role } else { self.role };
         child.feed = self.feed.clone();
         child.ceiling.is_loaded = self.ceiling.is_loaded;
         self.ceiling.snapshot().inspect(|ceiling| child.ceiling.commit(ceiling));

@@ -10,6 +10,7 @@
 
 mod blocks;
 mod branch;
+mod changes;
 mod index;
 mod node;
 mod place;
@@ -27,6 +28,8 @@ use siphasher::sip::SipHasher13;
 use triomphe::Arc;
 
 pub(crate) use self::blocks::{MAX_PAGED_BYTES, suits_block};
+pub(crate) use self::changes::Filter;
+use self::changes::{Tracking, stored_bytes};
 use self::node::{Contents, Node};
 pub(crate) use self::reader::Reader;
 pub(crate) use self::relocate::LARGEST_RELOCATED_BYTES;
@@ -86,6 +89,8 @@ pub(crate) struct Table {
     hasher: Hasher,
     /// The elements of a collection have no slots.
     has_slots: bool,
+    /// Every method that changes a key must [say so](Self::note_change).
+    tracking: Tracking,
     root: Node,
 }
 
@@ -97,7 +102,7 @@ impl Table {
 
     /// A table for a collection's fields or members.
     pub(crate) fn of_elements(hasher: Hasher) -> Self {
-        Self { root: Node::EMPTY, hasher, has_slots: false, tally: Tally::default() }
+        Self { root: Node::EMPTY, hasher, has_slots: false, tracking: Tracking::default(), tally: Tally::default() }
     }
 
     pub(crate) fn hasher(&self) -> Hasher {
@@ -148,7 +153,10 @@ impl Table {
     /// Sets `key` to `new`, or deletes it. If there is an old record, returns what `see_old` makes of it.
     #[inline(always)]
     pub(crate) fn set<T>(&mut self, key: Key, new: Option<New>, see_old: impl FnOnce(Record) -> T) -> Option<T> {
-        let Some(new) = new else { return self.root.remove(key, &mut self.tally, see_old) };
+        let Some(new) = new else {
+            self.note_change(key);
+            return self.root.remove(key, &mut self.tally, see_old);
+        };
         let (mut node, mut is_root, expires_at) = (&mut self.root, true, new.earliest());
         let segment = loop {
             match &node.contents {
@@ -167,10 +175,21 @@ impl Table {
             }
             is_root = false;
         };
-        let seen = segment.insert(key, new, &mut self.tally, see_old);
+        let mut old_bytes = 0;
+        let seen = segment.insert(
+            key,
+            new,
+            &mut self.tally,
+            #[inline(always)]
+            |old| {
+                old_bytes = stored_bytes(old);
+                see_old(old)
+            },
+        );
         if segment.is_overfull() {
             self.root.split(key.hash, &mut self.tally);
         }
+        self.mark(key.hash, old_bytes);
         seen
     }
 
@@ -190,12 +209,14 @@ impl Table {
     /// Edits the record at `key` in place, if it is [indexed](Record::Indexed). Whatever is shared is copied first.
     pub(crate) fn edit<T>(&mut self, key: Key, edit: impl FnOnce(&mut Indexed) -> T) -> Option<T> {
         let Some(Record::Indexed(_)) = self.get(key) else { return None };
+        self.note_change(key);
         Some(self.root.edit(key, &mut self.tally, edit).0)
     }
 
     /// The encoding of the large record at `key`, resized to `len` bytes, if its block has the room and no clone shares it.
     /// The caller must leave a whole record there, with the same key and expiry.
     pub(crate) fn large_mut(&mut self, key: Key, len: usize) -> Option<&mut [u8]> {
+        self.note_change(key);
         let segment = self.root.segment_mut(key.hash)?;
         let (place, old) = segment.find(key).filter(|(place, _)| !place.is_cell())?;
         let old_len = old.packed_len();

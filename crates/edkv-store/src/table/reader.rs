@@ -3,10 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::Table;
 use super::blocks::Walk;
+use super::index::Entry;
 use super::node::{Contents, Node};
 use super::segment::Segment;
+use super::{Filter, Table};
 use crate::record::Record;
 
 impl Table {
@@ -47,6 +48,17 @@ impl Table {
         })
     }
 
+    /// One record in `every`, after the first `skip`.
+    pub(crate) fn sample(&self, every: usize, mut skip: usize) -> impl Iterator<Item = Record<'_>> {
+        self.segments_from(0).flat_map(move |segment| {
+            let len = usize::from(segment.len);
+            let (ranks, entries) =
+                ((skip..len).step_by(every), if skip < len { segment.index.entries() } else { Vec::new() });
+            skip = skip + ranks.len() * every - len;
+            ranks.map(move |rank| segment.blocks.get(entries[rank].place()))
+        })
+    }
+
     /// How many keys each of `slots` has.
     pub(crate) fn count_by_slot(&self, slots: std::ops::Range<usize>) -> Vec<u64> {
         let mut counts = vec![0; slots.len()];
@@ -82,7 +94,7 @@ impl Table {
     }
 
     pub(crate) fn into_reader(self) -> Reader {
-        Reader { pending: vec![self.root], walk: None }
+        Reader { pending: vec![self.root], walk: None, chosen: None }
     }
 }
 
@@ -92,29 +104,66 @@ pub(crate) struct Reader {
     pending: Vec<Node>,
     /// The segment that is being read.
     walk: Option<Walk>,
+    /// Takes the place of `walk`, if only some keys are wanted.
+    chosen: Option<Box<Chosen>>,
+}
+
+struct Chosen {
+    filter: Filter,
+    segment: Option<Segment>,
+    /// The entries of the segment that the filter admits, and that are still to come.
+    entries: Vec<Entry>,
 }
 
 impl Reader {
+    /// Leaves out the keys that `filter` does not admit. Call this before reading.
+    pub(crate) fn restrict(&mut self, filter: Filter) {
+        self.chosen = Some(Box::new(Chosen { filter, segment: None, entries: Vec::new() }));
+    }
+
     #[inline]
     pub(crate) fn next(&mut self) -> Option<Record<'_>> {
-        Some(self.unfinished_walk()?.take())
+        if self.chosen.is_some() { self.next_chosen() } else { Some(self.unfinished_walk()?.take()) }
+    }
+
+    fn next_chosen(&mut self) -> Option<Record<'_>> {
+        let Chosen { filter, segment, entries } = self.chosen.as_deref_mut()?;
+        while entries.is_empty() {
+            *segment = None;
+            let next = segment.insert(next_segment(&mut self.pending)?);
+            next.index.prefetch_all();
+            *entries = next.index.entries();
+            entries.retain(|entry| filter.admits(entry.position()));
+            next.prefetch_records(entries);
+        }
+        Some(segment.as_ref()?.blocks.get(entries.pop()?.place()))
     }
 
     /// Appends the next records to `chunk`, for as long as they are in pages, until it has `bytes`.
     pub(crate) fn append_paged(&mut self, bytes: usize, chunk: &mut Vec<u8>) {
-        while chunk.len() < bytes && self.unfinished_walk().is_some_and(|walk| walk.append_paged(bytes, chunk)) {}
+        while self.chosen.is_none()
+            && chunk.len() < bytes
+            && self.unfinished_walk().is_some_and(|walk| walk.append_paged(bytes, chunk))
+        {}
     }
 
     #[inline]
     fn unfinished_walk(&mut self) -> Option<&mut Walk> {
         while !self.walk.as_mut().is_some_and(Walk::find_next) {
             self.walk = None;
-            match self.pending.pop()?.contents {
-                Contents::Empty => {}
-                Contents::Branch(branch) => self.pending.extend(branch.children.iter().rev().cloned()),
-                Contents::Segment(Segment { index, blocks, .. }) => self.walk = Some(Walk::new(blocks, &index)),
-            }
+            let Segment { index, blocks, .. } = next_segment(&mut self.pending)?;
+            self.walk = Some(Walk::new(blocks, &index));
         }
         self.walk.as_mut()
+    }
+}
+
+fn next_segment(pending: &mut Vec<Node>) -> Option<Segment> {
+    loop {
+        match pending.pop()?.contents {
+            Contents::Empty => {}
+            Contents::Branch(branch) => pending.extend(branch.children.iter().rev().cloned()),
+            Contents::Segment(segment) => return Some(segment),
+        }
     }
 }

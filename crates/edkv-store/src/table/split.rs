@@ -6,6 +6,9 @@ use super::{SLOT_BITS, Table, Tally, make_mut};
 impl Table {
     /// Takes out the keys of `slot` and of all later slots.
     pub(crate) fn split_off(&mut self, slot: u16) -> Self {
+        if !mutant::on("increment-across-a-split") {
+            self.stop_tracking();
+        }
         let root = self.root.split_off(u64::from(slot) << (u64::BITS - SLOT_BITS), &mut self.tally);
         let mut upper = Self { root, ..Self::of_keys(self.hasher) };
         if self.root.is_empty() {

@@ -13,9 +13,11 @@ pub const EXPIRY_IN_DOUBT: &str = "ERR the nodes' wall clocks leave it in doubt 
 
 impl Transaction<'_> {
     /// Refuses to guess about the deadlines between the two times, and about new lifetimes if the times are over
-    /// `for_lifetimes_ms` apart. Call this before the first command.
+    /// `for_lifetimes_ms` apart. If some deadlines `may_move_back`, no absolute deadline may rest on them. Call this before the first
+    /// command.
     #[cold]
-    pub fn doubt_deadlines(&mut self, for_lifetimes_ms: u64) {
+    pub fn doubt_deadlines(&mut self, for_lifetimes_ms: u64, may_move_back: bool) {
+        self.doubts_absolute_deadlines = may_move_back;
         self.doubtful = self.now_ms()..self.latest_ms().saturating_sub(TOLERATED_DOUBT_MS).max(self.now_ms());
         self.doubts_lifetimes = self.latest_ms() - self.now_ms() > for_lifetimes_ms;
     }
@@ -24,6 +26,12 @@ impl Transaction<'_> {
     #[inline]
     pub(crate) fn start_of_lifetime(&self) -> Result<u64, Abort> {
         if self.doubts_lifetimes { Err(Abort::ExpiryInDoubt) } else { Ok(self.latest_ms()) }
+    }
+
+    /// The time from which an absolute deadline counts.
+    #[inline]
+    pub(crate) fn start_of_unix_time(&self) -> Result<u64, Abort> {
+        if self.doubts_absolute_deadlines { Err(Abort::ExpiryInDoubt) } else { Ok(0) }
     }
 
     /// No reply may show what has an earlier deadline than this.

@@ -47,6 +47,12 @@ impl Growth {
     /// No limit.
     pub const ANY: Self = Self::UpTo(usize::MAX);
 
+    /// Whether so little room is left that one write could use it up.
+    #[inline(always)]
+    pub fn is_scarce(self) -> bool {
+        !matches!(self, Self::UpTo(bytes) if bytes >= MAX_EFFECT_BYTES)
+    }
+
     /// Whether so little room is left that a write which adds no data could use it up, as by splitting a tree's leaves.
     #[inline(always)]
     pub(super) fn is_tight(self) -> bool {
@@ -96,6 +102,11 @@ pub(crate) enum Abort {
     Version(edkv_wire::Version),
     #[error("{EXPIRY_IN_DOUBT}")]
     ExpiryInDoubt,
+    #[error(
+        "ERR under `durability remote`, ED.ONCE may change only keys that match `durable_keys`, so add this key there; \
+         nothing was changed"
+    )]
+    PlainKey,
 }
 
 /// Why a transaction was rolled back. The `Display` text is its whole reply.

@@ -5,9 +5,12 @@ mod blocked;
 pub(crate) mod doubt;
 mod events;
 mod limits;
+mod once;
+mod outcome;
+mod overdraft;
+pub(crate) mod postponing;
+mod scratch;
 mod script;
-
-use std::borrow::Cow;
 
 use edkv_wire::FeedId;
 use edkv_wire::MAX_KEY_BYTES;
@@ -16,9 +19,13 @@ use edkv_wire::{Version, Versions};
 
 pub use self::blocked::{Blocked, Want};
 pub use self::events::Event;
-use self::events::EventLog;
 pub(crate) use self::limits::{Abort, check_sizes};
 pub use self::limits::{Context, Growth, MustWait, OUT_OF_MEMORY, Rollback};
+pub use self::outcome::{CommandError, Lookups, Outcome};
+pub(crate) use self::overdraft::Overdraft;
+use self::overdraft::Reserve;
+use self::scratch::KEPT_EFFECT_BYTES;
+pub(crate) use self::scratch::Scratch;
 use crate::Actor;
 use crate::ceiling::Ceiling;
 use crate::commands::{Error, Spec};
@@ -26,7 +33,6 @@ use crate::durable_keys::{DurableRule, Matcher};
 use crate::effect::{Change, Kind, MAX_EFFECT_BYTES, decode, encode};
 use crate::feed::{Feed, FeedKeys, FeedSetting, shrink_body};
 use crate::keyspace::Keyspace;
-use crate::lines::{claim, claim_for_record};
 use crate::record::{Kept, Record};
 use crate::table::{Hasher, Key, Table};
 use crate::work::{self, Work};
@@ -37,112 +43,10 @@ pub(crate) const COPIED_PER_LOGGED: usize = 128;
 /// For a shorter value, the entry's own bytes are about enough.
 const LEAST_PADDED_COPY: usize = 8 << 10;
 
-/// The capacity that the buffers keep between transactions. Small, because a node may have a thousand stores.
-const KEPT_EFFECT_BYTES: usize = 4 << 10;
 /// The bytes by which a write may exceed [`Growth::UpTo`]. Even an overwrite may add a page to the table.
 const GROWTH_SLACK: usize = 16 << 10;
 /// About the most bytes of a collection's nodes that are copied for one byte of an edit.
 const NODE_BYTES_PER_EDITED_BYTE: usize = 256;
-
-/// The result of a transaction whose reply has been written.
-#[derive(Clone, Debug)]
-pub struct Outcome {
-    /// Whether anything changed. If so, [the effect](crate::Store::take_effect) must be appended to the log at
-    /// [`Context::index`].
-    pub has_effect: bool,
-    /// The last speculative entry that changed a key which the command read, or 0.
-    pub depends_on: u64,
-    /// Whether any of the commands was a write command, even one that changed nothing.
-    pub has_write: bool,
-    /// Whether any key that was read or written matches the [`DurableRule`].
-    pub has_durable_key: bool,
-    /// Whether a command has found a key, or an element of one, that had expired.
-    pub has_met_expiry: bool,
-    /// See [`Transaction::count_shared_nodes`].
-    pub shared_nodes: usize,
-    /// Set if the transaction was rolled back, and its whole reply is one error.
-    pub rollback: Option<Rollback>,
-    /// What its read commands found.
-    pub lookups: Lookups,
-}
-
-/// One command's own error, such as `WRONGTYPE`. The transaction goes on.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct CommandError(Cow<'static, str>);
-
-/// How many keys read commands have found, and have not found: Redis's `keyspace_hits` and `keyspace_misses`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Lookups {
-    /// The keys that existed.
-    pub hits: u64,
-    /// The keys that did not.
-    pub misses: u64,
-}
-
-impl std::ops::AddAssign for Lookups {
-    #[inline]
-    fn add_assign(&mut self, other: Self) {
-        self.hits += other.hits;
-        self.misses += other.misses;
-    }
-}
-
-/// Buffers that transactions reuse, so that a put allocates nothing.
-pub(crate) struct Scratch {
-    effect: Vec<u8>,
-    pub(crate) events: EventLog,
-    random: fastrand::Rng,
-    /// See [`Transaction::distinct_time_us`].
-    last_time_us: u64,
-    /// The last entry of this leader that may change what the feed keeps.
-    pub(crate) last_setting: u64,
-    /// See [`Transaction::unlogged_copies`].
-    unlogged_copies: usize,
-}
-
-impl Scratch {
-    pub(crate) fn new(seed: u64) -> Self {
-        Self {
-            effect: Vec::new(),
-            events: EventLog::default(),
-            random: fastrand::Rng::with_seed(seed),
-            last_time_us: 0,
-            last_setting: 0,
-            unlogged_copies: 0,
-        }
-    }
-
-    pub(crate) fn random(&mut self) -> &mut fastrand::Rng {
-        &mut self.random
-    }
-
-    #[inline(always)]
-    pub(crate) fn claim(this: *const Self) {
-        claim(this.wrapping_byte_add(std::mem::offset_of!(Self, effect)), size_of::<Vec<u8>>());
-    }
-
-    #[inline(always)]
-    pub(crate) fn prefetch_for_write(&self) {
-        claim_for_record(&self.effect, 0);
-    }
-
-    /// The last transaction's effect.
-    #[inline]
-    pub(crate) fn effect(&self) -> &[u8] {
-        &self.effect
-    }
-
-    /// See [`Store::take_effect`](crate::Store::take_effect).
-    #[inline]
-    pub(crate) fn take_effect(&mut self) -> Option<Cow<'_, [u8]>> {
-        match self.effect.capacity() > KEPT_EFFECT_BYTES {
-            _ if self.effect.is_empty() => None,
-            true => Some(Cow::Owned(std::mem::take(&mut self.effect))),
-            false => Some(Cow::Borrowed(&self.effect)),
-        }
-    }
-}
 
 /// Commands that share one log entry: see [`Store::execute_all`](crate::Store::execute_all).
 pub struct Transaction<'a> {
@@ -152,12 +56,15 @@ pub struct Transaction<'a> {
     feed: &'a Feed,
     durable_keys: Option<&'a Matcher>,
     has_durable_key: bool,
+    /// The entry until whose commit the transaction's changes must be [hidden](crate::ids), or 0.
+    hidden_until: u64,
     /// What a heavy command has for matching its keys against the rule, so that no rule makes a command too large.
     work_for_rule: Option<Work>,
     has_met_expiry: bool,
     /// The deadlines that are [in doubt](doubt). Never ends before the transaction's time.
     doubtful: std::ops::Range<u64>,
     doubts_lifetimes: bool,
+    doubts_absolute_deadlines: bool,
     /// An argument that has been hashed already.
     hashed: Option<Key<'a>>,
     context: &'a Context,
@@ -178,6 +85,9 @@ pub struct Transaction<'a> {
     memory_at_start: usize,
     /// `growth`, `has_stored_value` and `has_edited` are tracked only under a [tight](Growth::is_tight) limit.
     growth: isize,
+    /// The growth that counts towards the keyspace's overdraft, and not towards `growth`.
+    overdrawn: usize,
+    reserve: Reserve<'a>,
     has_stored_value: bool,
     /// Whether a key was changed other than by deleting it.
     has_edited: bool,
@@ -212,10 +122,12 @@ impl<'a> Transaction<'a> {
             feed,
             durable_keys,
             has_durable_key: false,
+            hidden_until: 0,
             work_for_rule: Some(Work::LIMIT),
             has_met_expiry: false,
             doubtful: context.now_ms..context.now_ms,
             doubts_lifetimes: false,
+            doubts_absolute_deadlines: false,
             hashed,
             context,
             reply_start,
@@ -229,6 +141,8 @@ impl<'a> Transaction<'a> {
             shared_nodes: None,
             memory_at_start,
             growth: 0,
+            overdrawn: 0,
+            reserve: Reserve::default(),
             has_stored_value: false,
             has_edited: false,
             abort: None,
@@ -376,7 +290,8 @@ impl<'a> Transaction<'a> {
     pub(crate) fn expire(&mut self, budget: usize) {
         self.delete_expired(budget);
         if !self.scratch.events.is_off() {
-            decode(&self.scratch.effect).for_each(|(change, _)| self.scratch.events.add_expiry(&change));
+            let of_keys = decode::<Change>(&self.scratch.effect).filter(|(change, _)| change.kind != Kind::Once);
+            of_keys.for_each(|(change, _)| self.scratch.events.add_expiry(&change));
         }
     }
 
@@ -384,10 +299,11 @@ impl<'a> Transaction<'a> {
         if let Growth::OnlyLargeDeletes(..) = self.context.growth {
             return;
         }
+        self.delete_expired_ids(budget);
         // Every expired key from `take_expired` must be deleted, so ask only for as many as surely fit in the effect.
         let mut left = budget.min(MAX_EFFECT_BYTES / (2 * MAX_KEY_BYTES));
         for _ in 0..left.div_ceil(10) {
-            if left == 0 || !self.may_have_expired_keys() {
+            if left == 0 || self.is_aborted() || !self.may_have_expired_keys() {
                 return;
             }
             for record in self.keyspace.table.take_expired(self.context.now_ms, left) {
@@ -450,6 +366,11 @@ impl<'a> Transaction<'a> {
         self.abort = rule.with_change(|change| self.write(change)).err();
     }
 
+    /// Logs the shard's role. The transaction must do nothing else.
+    pub fn set_role(&mut self, order: &edkv_wire::standby::RoleOrder) {
+        self.abort = crate::role::with_change(order, |change| self.write(change)).err();
+    }
+
     /// Logs a decision about a split. The transaction must do nothing else.
     pub fn log_decision(&mut self, decision: crate::Decision) {
         self.abort = decision.with_change(|change| self.write(change)).err();
@@ -509,7 +430,7 @@ impl<'a> Transaction<'a> {
     pub fn act_for(&mut self, user: Actor) {
         let is_durable = user.is_durable || self.durable_keys.is_some_and(|rule| rule.has_user(user.name));
         if is_durable && !mutant::on("ignore-a-users-durable-flag") {
-            (self.durable_keys, self.has_durable_key) = (None, true);
+            (self.durable_keys, self.reserve.rule, self.has_durable_key) = (None, None, true);
         }
     }
 
@@ -541,7 +462,11 @@ impl<'a> Transaction<'a> {
         self.touch(key);
         self.pay(work::lookup(key))?;
         let key = self.key(key);
-        self.depends_on = self.depends_on.max(self.keyspace.last_write(key));
+        let last_write = self.keyspace.last_write(key);
+        if last_write > 0 {
+            self.depends_on = self.depends_on.max(last_write);
+            self.note_speculative_read(key.hash);
+        }
         if self.may_have_expired_keys() {
             self.delete_if_expired(key)?;
         }
@@ -669,8 +594,9 @@ impl<'a> Transaction<'a> {
         let owes = |times: u32| self.has_write && self.growth + self.scratch.effect.len() as isize * times as isize > 0;
         match self.context.growth {
             Growth::UpTo(_) if self.context.growth.is_tight() && self.growth <= 0 => None,
-            Growth::UpTo(bytes) => (grown.saturating_sub(GROWTH_SLACK) > bytes).then_some(Abort::Growth(OUT_OF_MEMORY)),
-            Growth::Refused(error) => (self.growth > 0).then_some(Abort::Growth(error)),
+            Growth::UpTo(bytes) => (grown.saturating_sub(GROWTH_SLACK) > bytes && !self.fits_reserve(grown))
+                .then_some(Abort::Growth(OUT_OF_MEMORY)),
+            Growth::Refused(error) => (self.growth > 0 && !self.fits_reserve(grown)).then_some(Abort::Growth(error)),
             Growth::MustShrink(error) => (self.has_stored_value && self.growth >= 0).then_some(Abort::Growth(error)),
             Growth::MustRepay(error, times) => (self.has_edited && owes(times)).then_some(Abort::Growth(error)),
             Growth::OnlyLargeDeletes(error, times) => {
@@ -722,6 +648,10 @@ impl<'a> Transaction<'a> {
     #[inline(always)]
     fn keep(&mut self) -> bool {
         self.keyspace.keep();
+        if self.hidden_until > 0 {
+            self.hide_changed_keys();
+        }
+        self.keyspace.overdraft = if self.context.growth.is_tight() { self.overdraft() } else { 0 };
         !self.scratch.effect.is_empty()
     }
 

@@ -81,6 +81,10 @@ impl<'a> Value<'a> {
             | Kind::Watched
             | Kind::Split
             | Kind::DurableRule
+            | Kind::Role
+            | Kind::Batch
+            | Kind::Staged
+            | Kind::Once
             | Kind::Expiry
             | Kind::Copy
             | Kind::Delete
@@ -207,7 +211,7 @@ impl Collection {
             Self::Hash(table) | Self::Set(table) => {
                 of_table(table.records().clone().into_reader(), fields::effect::encode_field)
             }
-            Self::SortedSet(set) => of_table(set.records().clone().into_reader(), zset::effect::encode_member),
+            Self::SortedSet(set) => zset::effect::writer(set),
             Self::List(tree) | Self::Stream(tree) => tree.writer(),
         }
     }
@@ -243,6 +247,10 @@ impl Kind {
             | Self::Delete
             | Self::Clear
             | Self::Feed
+            | Self::Role
+            | Self::Batch
+            | Self::Staged
+            | Self::Once
             | Self::Ceiling
             | Self::Watched
             | Self::DurableRule
@@ -275,9 +283,16 @@ impl<'a> Change<'a> {
             Kind::Copy => self.copy_from(target.table.key(self.body), target),
             Kind::Delete => target.replace(None),
             Kind::Clear => target.clear(),
-            Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::Split | Kind::DurableRule | Kind::Padding => {
-                Undo::Nothing
-            }
+            Kind::Feed
+            | Kind::Ceiling
+            | Kind::Watched
+            | Kind::Split
+            | Kind::DurableRule
+            | Kind::Role
+            | Kind::Batch
+            | Kind::Staged
+            | Kind::Once
+            | Kind::Padding => Undo::Nothing,
         }
     }
 
@@ -329,6 +344,10 @@ impl<'a> Change<'a> {
             | Kind::Ceiling
             | Kind::Watched
             | Kind::DurableRule
+            | Kind::Role
+            | Kind::Batch
+            | Kind::Staged
+            | Kind::Once
             | Kind::Split
             | Kind::Padding => 0,
             Kind::Patch => string::patch::cost(self, table.get(key)),
@@ -359,6 +378,9 @@ impl<'a> Change<'a> {
             Kind::Members | Kind::ShortMembers => zset::effect::is_valid(self),
             Kind::Feed => feed::is_valid(self.body),
             Kind::DurableRule => crate::DurableRule::from_body(self.body).is_some(),
+            Kind::Batch | Kind::Staged => crate::relayed::is_valid(self),
+            Kind::Role => crate::role::from_body(self.body).is_some(),
+            Kind::Once => crate::ids::is_valid(self),
             Kind::Split => crate::Decision::from_body(self.body).is_some(),
             Kind::Watched => crate::Watched::from_body(self.body).is_some(),
             Kind::String | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear | Kind::Padding => true,
@@ -379,6 +401,10 @@ impl<'a> Change<'a> {
             | Kind::Ceiling
             | Kind::Watched
             | Kind::DurableRule
+            | Kind::Role
+            | Kind::Batch
+            | Kind::Staged
+            | Kind::Once
             | Kind::Split
             | Kind::Padding => false,
         }
@@ -405,6 +431,10 @@ impl<'a> Change<'a> {
             | Kind::Watched
             | Kind::Split
             | Kind::DurableRule
+            | Kind::Role
+            | Kind::Batch
+            | Kind::Staged
+            | Kind::Once
             | Kind::Padding => one(None),
             Kind::Fields | Kind::ExpiringFields => many(Box::new(hash::feed_changes(key, body))),
             Kind::Set => many(Box::new(set::feed_changes(key, body))),

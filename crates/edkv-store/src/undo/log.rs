@@ -141,8 +141,14 @@ impl UndoLog {
 
     /// See [`Step::hash`].
     #[inline]
-    pub(super) fn hash_of(&self, number: usize) -> u64 {
+    pub(crate) fn hash_of(&self, number: usize) -> u64 {
         self.steps_from(number)[0].hash
+    }
+
+    /// The hashes of the keys that have changed, or `None` if all have.
+    pub(crate) fn changed_keys(&self) -> Option<impl Iterator<Item = u64>> {
+        let hashes = self.numbers().map(|number| self.hash_of(number)).filter(|&hash| hash != NO_KEY);
+        hashes.clone().all(|hash| hash != EVERY_KEY).then_some(hashes)
     }
 
     /// The index of the entry that step `number` is a part of.

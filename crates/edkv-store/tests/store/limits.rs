@@ -78,13 +78,66 @@ fn the_memory_limit_lets_any_consumer_of_an_unread_group_drain_a_stream() {
         (0..300).for_each(|it| _ = leader.run(&format!("XADD s 1700000000000-{it} f v")));
         (leader.context.growth, leader.context.now_ms) = (Growth::Refused(OUT_OF_MEMORY), 1_700_000_000_000);
         let read = |options| format!("XREADGROUP GROUP g {consumer} COUNT 1 {options} s >");
-        assert_refused(&mut leader, "OOM", |leader| leader.run(&read("STREAMS")));
+        assert_refused(&mut leader, "OOM", |leader| leader.exec(&["SET {s}a 1", &read("STREAMS")]));
         assert_refused(&mut leader, "OOM", |leader| leader.exec(&["SET {s}a 1", &read("NOACK STREAMS")]));
         for it in 0..300 {
             let reply = leader.run(&read("NOACK STREAMS"));
             assert!(reply.contains(&format!("1700000000000-{it} ")), "{reply}");
         }
         assert!(!leader.run("XINFO CONSUMERS s g").contains("new"), "names could fill a full node");
+    }
+}
+
+/// A full leader whose stream `s` has `entries` entries, which the group `g` has not read.
+fn full_with_a_backlog(entries: usize, growth: Growth) -> Leader {
+    let mut leader = Leader::new();
+    leader.run("XGROUP CREATE s g 0 MKSTREAM");
+    (1..=entries).for_each(|it| _ = leader.run(&format!("XADD s 1-{it} f v")));
+    leader.context.growth = growth;
+    leader
+}
+
+#[test]
+fn a_consumer_group_drains_a_full_node_with_acknowledgements_and_claims() {
+    for growth in [Growth::Refused(OUT_OF_MEMORY), Growth::UpTo(1)] {
+        let mut leader = full_with_a_backlog(30_000, growth);
+        for first in (1..=30_000).step_by(500) {
+            let ids = Vec::from_iter((first..first + 500).map(|it| format!("1-{it}"))).join(" ");
+            let takes = [
+                "XREADGROUP GROUP g a COUNT 500 STREAMS s >".to_owned(),
+                "XREADGROUP GROUP g a STREAMS s 0".to_owned(),
+                "XAUTOCLAIM s g longer 0 0 COUNT 500".to_owned(),
+                format!("XCLAIM s g still-longer 0 {ids}"),
+            ];
+            for line in takes {
+                let reply = leader.run(&line);
+                assert!(reply.contains(&format!("1-{first} ")), "{line:.40}: {reply:.100}");
+            }
+            assert_eq!(leader.run(&format!("XACK s g {ids}")), "500");
+        }
+    }
+}
+
+#[test]
+fn consumers_that_acknowledge_nothing_take_only_a_little_beyond_the_memory_limit() {
+    let lines: [fn(usize) -> String; 2] = [
+        |_| "XREADGROUP GROUP g a COUNT 10 STREAMS s >".to_owned(),
+        |number| format!("XAUTOCLAIM s g {number:0100} 0 0"),
+    ];
+    for line in lines {
+        let mut leader = full_with_a_backlog(30_000, Growth::Refused(OUT_OF_MEMORY));
+        let before = leader.store.memory();
+        let refused =
+            (0..10_000).find(|&number| !leader.run(&line(number)).starts_with('[')).expect("there is a limit");
+        assert!(refused > 0 && leader.store.memory() < before + before / 16 + (640 << 10));
+        assert!(line(0).starts_with("XAUTO") || leader.run("XAUTOCLAIM s g heir 0 0").contains("1-1 "));
+        // What a transaction frees counts only if it commits.
+        assert_refused(&mut leader, "OOM", |leader| {
+            leader.exec(&["XTRIM s MAXLEN 29000", &format!("SET {{s}}a {}", "x".repeat(500_000))])
+        });
+        assert_refused(&mut leader, "OOM", |leader| leader.run(&line(refused)));
+        leader.run("XTRIM s MAXLEN 1000");
+        assert!(!leader.run(&line(refused)).contains("OOM"));
     }
 }
 

@@ -7,7 +7,8 @@ use edkv_wire::resp::{Reply, Writer};
 use fastrand::Rng;
 
 use crate::feed::propose_keep;
-use crate::leader::{Leader, keys, parse, show, split};
+use crate::increments::load_increment;
+use crate::leader::{Leader, chunks, keys, parse, show, split};
 
 /// A leader, and a follower that sees only what commits.
 struct Pair {
@@ -178,6 +179,32 @@ fn a_leader_its_follower_and_their_snapshots_agree() {
         for now_ms in [0, pair.leader.context.now_ms] {
             let seen = dump(&mut pair.leader.store, now_ms);
             assert!(seen.len() > 1000 && seen == dump(&mut pair.follower, now_ms));
+        }
+    }
+}
+
+#[test]
+fn a_base_and_an_increment_hold_what_has_committed() {
+    let (leader, follower, rng) = (Leader::new(), Store::new(2), Rng::with_seed(edkv_seeds::seed!()));
+    let mut pair = Pair { leader, follower, relocation: Relocation::default(), rng };
+    (0..6000).for_each(|_| pair.step());
+    for round in 0..8 {
+        let bases = [&mut pair.leader.store, &mut pair.follower].map(|store| {
+            store.track_changes(round);
+            chunks(store.snapshot())
+        });
+        for _ in 0..2 {
+            (0..100).for_each(|_| pair.step());
+            let increments = [&pair.leader.store, &pair.follower].map(|store| store.increment(round).unwrap());
+            let (expected, feed) = (dump(&mut pair.follower, 0), pair.follower.feed().clone());
+            (0..20).for_each(|_| pair.step());
+            for (base, increment) in bases.iter().zip(increments) {
+                // The seed is the leader's, the follower's, or neither's.
+                let mut loaded = load_increment(base, increment, pair.rng.u64(1..4));
+                assert!(dump(&mut loaded, 0) == expected, "round {round}");
+                let shown = |feed: &Feed| (feed.is_on().then(|| feed.end()), feed.keys().clone());
+                assert_eq!(shown(loaded.feed()), shown(&feed));
+            }
         }
     }
 }

@@ -307,6 +307,7 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 proptest! {
+    #![proptest_config(edkv_seeds::properties!())]
     #[test]
     fn the_store_does_what_the_model_does(steps in prop::collection::vec(step(), 1..120)) {
         let mut world = World {

@@ -312,6 +312,27 @@ fn a_set_of_100_000_is_never_copied_or_freed_in_one_step() {
     assert!(sizes.len() > 5 && sizes.iter().all(|&size| size < 257 << 10), "{sizes:?}");
 }
 
+/// A change with many rising scores fills whole leaves, although some of its names are in the set already.
+#[test]
+fn members_that_arrive_in_order_replace_their_old_scores() {
+    let (mut loaded, mut random, mut scores) = (Leader::new(), Rng::with_seed(1), BTreeMap::new());
+    for round in 0..20 {
+        let mut donor = Leader::new();
+        for score in 300 * round..300 * (round + 1) {
+            let name = random.u32(..2000);
+            donor.run(&format!("ZADD z {score} driver:{name}"));
+            scores.insert(name, score);
+        }
+        donor.commit_all();
+        chunks(donor.store.snapshot()).iter().for_each(|chunk| loaded.store.load_chunk(chunk).unwrap());
+        let by_score = BTreeMap::from_iter(scores.iter().map(|(name, score)| (score, name)));
+        let expected = list(by_score.iter().flat_map(|(score, name)| [format!("driver:{name}"), score.to_string()]));
+        assert_eq!(loaded.run("ZRANGE z 0 -1 WITHSCORES"), expected);
+        assert_eq!(everything(reload(loaded.store.snapshot(), 3)), expected);
+    }
+    assert!(scores.iter().all(|(name, score)| loaded.run(&format!("ZSCORE z driver:{name}")) == score.to_string()));
+}
+
 /// The sizes that docs/guide/commands.md promises.
 #[test]
 fn commands_of_the_documented_sizes_run() {
@@ -439,6 +460,39 @@ fn a_small_circle_holds_the_nearest_of_the_whole_map_at_any_scale() {
         found += near.len();
     }
     assert!(found > 5000, "{found}");
+}
+
+/// A search with a count begins from the centre's neighbours by score. Those may be expired, outside the shape, or no points.
+#[test]
+fn the_nearest_few_are_the_first_of_all_that_a_shape_holds() {
+    let (random, mut found) = (&mut Rng::with_seed(1), 0);
+    for round in 0..600 {
+        let (mut leader, degrees) = (Leader::new(), 10_f64.powf(-4.0 * random.f64()));
+        let (longitude, latitude) = [(4.9, 52.4), (0.0, 0.0), (-179.0, -84.0), (179.0, 84.0)][round % 4];
+        // On a grid, so that many members share a point or a distance.
+        let mut place = || [longitude, latitude].map(|it| it + degrees * f64::from(random.i8(-8..=8)) / 8.0);
+        let places = Vec::from_iter((0..150).map(|_| place()).map(|[x, y]| format!("{x} {y}")));
+        for (member, place) in places.iter().enumerate() {
+            leader.run(&format!("ED.GEOADD z PX {} {place} {member}", if member % 5 == 0 { 10 } else { 9999 }));
+            leader.run(&format!("ZADD z {} stray:{member}", [-1.0, 1e17][member % 2]));
+        }
+        leader.context.now_ms += 11;
+        let [long, short] = [400.0, 40.0].map(|km| km * degrees * random.f64());
+        let shape = match round % 3 {
+            0 => format!("FROMLONLAT {} BYRADIUS {long} km", places[0]),
+            1 => format!("FROMLONLAT {} BYBOX {long} {short} km", places[0]),
+            _ => format!("BYPOLYGON 4 {}", places[..4].join(" ")),
+        };
+        let count = random.usize(1..20);
+        let [few, all] = [format!(" COUNT {count}"), String::new()].map(|count| {
+            let reply = leader.run_patiently(&format!("GEOSEARCH z {shape} ASC{count}"));
+            assert!(reply.starts_with('['), "{reply}");
+            Vec::from_iter(reply.trim_matches(['[', ']']).split_whitespace().map(str::to_owned))
+        });
+        assert_eq!(few, all[..count.min(all.len())], "{shape}");
+        found += few.len();
+    }
+    assert!(found > 2000, "{found}");
 }
 
 #[test]

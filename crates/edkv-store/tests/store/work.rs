@@ -49,7 +49,7 @@ fn commands_of_the_documented_sizes_run() {
 fn neither_an_expiring_field_nor_a_rule_for_durable_keys_lowers_the_documented_sizes() {
     let mut leader = Leader::new();
     let patterns = "*:trip *:fare *:charge".into();
-    leader.store.announce_durable_rule(&DurableRule { version: 1, patterns, users: String::new() });
+    leader.store.announce_durable_rule(&DurableRule { version: 1, patterns, ..Default::default() });
     fill_hash(&mut leader, "hash", 300);
     assert_eq!(leader.run("HEXPIRE hash 1000 FIELDS 1 driver:0:0"), "[1]");
     let key = |i| format!("{{driver}}:{i:020}");

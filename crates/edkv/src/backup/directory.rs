@@ -14,7 +14,6 @@ use edkv_store::DurableRule;
 use edkv_wire::Version;
 
 use super::manifest;
-use crate::parallel::{cores, in_parallel};
 use crate::text::list;
 
 const NO_MANIFEST: &str = "The backup has no manifest.json, so a restored cluster has only the built-in users.";
@@ -188,7 +187,10 @@ fn check_disjoint(files: &[Verified]) -> Result<()> {
 
 impl Verified {
     pub(crate) fn read_all(paths: Vec<PathBuf>) -> Result<Vec<Self>> {
-        in_parallel(paths, cores(), |path| Self::read(&path).with_context(|| format!("cannot use {}", path.display())))
+        let cores = std::thread::available_parallelism().map_or(1, Into::into);
+        edkv_log::parallel::map(cores, &paths, |path, _| {
+            Self::read(path).with_context(|| format!("cannot use {}", path.display()))
+        })
     }
 
     fn read(path: &Path) -> Result<Self> {

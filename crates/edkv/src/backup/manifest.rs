@@ -66,7 +66,7 @@ pub(super) fn moment_of(directory: &Path) -> Result<Option<Moment>> {
     Ok(moment)
 }
 
-fn encode(moment: Option<&Moment>) -> Result<Vec<u8>> {
+pub(super) fn encode(moment: Option<&Moment>) -> Result<Vec<u8>> {
     let moment = serde_json::to_value(moment)?;
     Ok(serde_json::to_vec_pretty(&Manifest { checksum: Some(checksum_of(moment.clone())), moment })?)
 }

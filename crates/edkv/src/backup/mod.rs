@@ -1,19 +1,18 @@
 //! `edkv backup`: writes a directory with one file for each shard, copied from followers while the cluster serves.
-//! [`edkv_core::backup`] explains what makes the files one moment.
+//! [`edkv_core::backup`] explains what makes the files one moment, and [`edkv_copy`] decides what to copy from where.
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `rounds` | Decides what to copy from where, takes the points, and tries again |
-//! | `copy` | Copies one shard from one replica |
-//! | `spool` | Keeps a shard's later writes, and patches its file with them |
+//! | `source` | Asks the nodes |
+//! | `sink` | Keeps a shard's snapshot and its later writes, and patches its file with them |
 //! | `manifest`, `directory` | Says which files are one moment, and verifies a backup |
+//! | `remote` | Copies a backup to S3, and from there |
 
-mod connection;
-mod copy;
 mod directory;
 mod manifest;
-mod rounds;
-mod spool;
+mod remote;
+mod sink;
+mod source;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -24,16 +23,20 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use edkv_client::Client;
 use edkv_cluster::Placement;
+use edkv_cluster::archive::Location;
+use edkv_copy::{Copied, Options, copy_all};
 use edkv_log::{Disk, RealDisk, TempFile};
 use edkv_server::backup::{self, EXTENSION};
 use edkv_wire::Version;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use indicatif::HumanBytes;
+use indicatif::{HumanBytes, ProgressBar};
 use serde_json::json;
 
 pub(crate) use self::directory::{Directory, Verified};
 use self::manifest::Moment;
-use self::rounds::{Copied, copy_all};
+pub(crate) use self::remote::Local;
+use self::sink::ShardFile;
+use self::source::Nodes;
 use crate::node::placement;
 use crate::remote::{Exit, Remote, Report, conclude, line};
 use crate::text::{gather, list};
@@ -43,7 +46,7 @@ const PATCHES_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The directory to create. It appears only once the backup is complete. If some shards are down, the others are
+    /// The directory to create, or s3://BUCKET/PREFIX. It appears only once the backup is complete. If some shards are down, the others are
     /// saved in DIRECTORY.partial, and the exit code is 7
     directory: PathBuf,
     /// The most bytes of keys to copy in a second. The writes that are made meanwhile are copied as they come
@@ -67,7 +70,12 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             Err(failure) if failure.is_rejection() => return Err(failure),
             before => before.ok(),
         };
-        Ok(back_up(&args, client, before).await?)
+        let Some(place) = remote::location(&args.directory)? else {
+            return Ok(back_up(&args, &args.directory, None, client, before).await?);
+        };
+        remote::open_empty(&place).await?;
+        let temporary = remote::temporary()?;
+        Ok(back_up(&args, &temporary.path().join("backup"), Some(place), client, before).await?)
     })
 }
 
@@ -91,7 +99,7 @@ fn finish(directory: &Path, moment: &Moment) -> Result<()> {
 }
 
 fn verify(path: &Path) -> Result<Report> {
-    let backup = Directory::verify(path)?;
+    let backup = Local::of(path)?.verify()?;
     let (files, size) = (backup.files().count(), HumanBytes(backup.bytes));
     let text = format!("{} is {backup}. All of its {files} files ({size}) verify.", path.display());
     let json = json!({
@@ -107,9 +115,16 @@ fn verify(path: &Path) -> Result<Report> {
     Ok(Report { exit, text: line(text), advice: backup.caveat(), json })
 }
 
-async fn back_up(args: &Args, client: Client, before: Option<Placement>) -> Result<Report> {
+/// Makes the backup in `directory`, and copies it to `place` if there is one.
+async fn back_up(
+    args: &Args,
+    directory: &Path,
+    place: Option<Location>,
+    client: Client,
+    before: Option<Placement>,
+) -> Result<Report> {
     // Strip any trailing slash, so that the temporary directory is a sibling of the target.
-    let directory: PathBuf = args.directory.components().collect();
+    let directory: PathBuf = directory.components().collect();
     ensure!(!directory.try_exists()?, "{} exists already", directory.display());
     let name = directory.file_name().and_then(|name| name.to_str()).context("the directory needs a name, in UTF-8")?;
     let temp_file = TempFile::new(name);
@@ -123,8 +138,7 @@ async fn back_up(args: &Args, client: Client, before: Option<Placement>) -> Resu
     fs::create_dir(&temp_dir).with_context(|| format!("cannot make {}", temp_dir.display()))?;
     manifest::save(&temp_dir, None)?;
 
-    let Copied { copies, failures, unix_ms } =
-        copy_all(&client, &temp_dir, args.rate.as_u64(), args.remote.timeout).await;
+    let Copied { copies, failures, unix_ms } = copy_into(&temp_dir, &client, args).await;
     let missing: Vec<u32> = failures.keys().copied().collect();
     let why = gather(failures.into_iter()).map(|why| format!("cannot back up {why}")).collect::<Vec<_>>().join("\n");
     let after = placement::latest(&client, &args.remote.addr, args.remote.timeout).await.ok();
@@ -145,24 +159,29 @@ async fn back_up(args: &Args, client: Client, before: Option<Placement>) -> Resu
         }
     }
     let points: Vec<_> = copies.iter().map(|&(_, point)| point).collect();
-    let patching = stream::iter(copies).map(|(copy, point)| copy.finish(point, unix_ms));
+    let patching = stream::iter(&copies).map(|(file, point)| file.finish(*point, unix_ms));
     let files: Vec<_> = patching.buffered(PATCHES_AT_ONCE).try_collect().await?;
     let (count, bytes) = (files.len(), files.iter().map(|file| file.bytes).sum());
     finish(&temp_dir, &Moment::of(&placement, unix_ms, files.iter().map(|file| file.as_of).collect()))?;
 
     let (parent, size) = (RealDisk::existing(temp_dir.join(".."))?, HumanBytes(bytes));
-    let (exit, directory, text) = if missing.is_empty() {
-        temp_file.publish(&parent, &*parent.open(temp_file.temporary_name())?)?;
-        (Exit::Done, &directory, format!("Saved {count} shards ({size}) in {}.", directory.display()))
+    // A partial backup keeps its temporary name, so that no script takes it for a whole one.
+    let directory = match place {
+        Some(place) => remote::upload(&temp_dir, place, missing.is_empty()).await?.to_string().into(),
+        None if missing.is_empty() => {
+            temp_file.publish(&parent, &*parent.open(temp_file.temporary_name())?).map(|()| directory.clone())?
+        }
+        None => parent.sync().map(|()| temp_dir)?,
+    };
+    let (exit, text) = if missing.is_empty() {
+        (Exit::Done, format!("Saved {count} shards ({size}) in {}.", directory.display()))
     } else {
-        // The directory keeps its temporary name, so that no script takes it for a whole backup.
-        parent.sync()?;
-        let (all, name, lacking) = (count + missing.len(), temp_dir.display(), list(&missing));
+        let (all, name, lacking) = (count + missing.len(), directory.display(), list(&missing));
         let text = format!(
             "Saved {count} of {all} shards ({size}) in {name}. The backup LACKS {lacking}, and is one moment of the \
              others only."
         );
-        (Exit::Degraded, &temp_dir, text)
+        (Exit::Degraded, text)
     };
     let mut json = json!({ "directory": directory, "bytes": bytes, "as_of": points, "missing_shards": missing });
     if !missing.is_empty() {
@@ -171,15 +190,19 @@ async fn back_up(args: &Args, client: Client, before: Option<Placement>) -> Resu
     Ok(Report { exit, text: line(text), advice: why, json })
 }
 
+async fn copy_into(directory: &Path, client: &Client, args: &Args) -> Copied<ShardFile> {
+    let options = Options { shards: client.shard_count(), rate: args.rate.as_u64(), timeout: args.remote.timeout };
+    let progress = ProgressBar::new(options.shards.into());
+    let new_file = |label| ShardFile::new(label, directory.into(), progress.clone());
+    let copied = copy_all(&Nodes::new(client, options.timeout), &new_file, options).await;
+    progress.finish_and_clear();
+    copied
+}
+
 fn file_name(shard: u32) -> String {
     format!("shard-{shard:05}.{EXTENSION}")
 }
 
 fn unix_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
-
-/// Runs `work`, which waits for the disk or takes long, beside the event loop.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await?
 }

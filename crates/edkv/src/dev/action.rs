@@ -1,7 +1,7 @@
 //! The actions that a user can run against a running `edkv dev`.
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Cluster, Node, Slowness};
+use edkv_lab::{Cluster, Impairment, Node, Slowness};
 use serde::{Deserialize, Serialize};
 
 #[derive(clap::Subcommand, Serialize, Deserialize)]
@@ -33,7 +33,9 @@ pub(super) enum Action {
     Pause(Places),
     /// Limit nodes' processor time and bandwidth, until `resume`
     Slow(Places),
-    /// Undo `pause` or `slow`
+    /// Stop nodes for 30 ms in every 100, as a quota on the processor does, until `resume`
+    Throttle(Places),
+    /// Undo `pause`, `slow` or `throttle`
     Resume(Places),
     /// Erase the disks of nodes that are down
     Wipe(Places),
@@ -47,7 +49,17 @@ pub(super) enum Action {
         #[arg(long, requires = "other")]
         one_way: bool,
     },
-    /// End every partition
+    /// Make the links of a node or zone lossy, slow or narrow, until `heal`
+    Impair {
+        /// A node or zone
+        place: String,
+        /// Such as loss=2% (with --wire), delay=50ms for each round trip, or narrow=2MB a second
+        #[arg(required = true)]
+        impairments: Vec<Impairment>,
+    },
+    /// Cut the link to the standby's region, until `heal`
+    Cut,
+    /// End every partition and impairment
     Heal,
     /// Stop the cluster, and keep its data
     #[command(alias = "exit")]
@@ -63,7 +75,7 @@ pub(super) struct Places {
 
 impl Action {
     /// Performs the action, and returns a message that describes the result.
-    pub(super) fn perform(&self, cluster: &Cluster) -> Result<String> {
+    pub(super) fn perform(&self, cluster: &Cluster, wan: Option<&edkv_lab::Wan>) -> Result<String> {
         let infallible = |fault: fn(&Node)| {
             move |node: &Node| {
                 fault(node);
@@ -86,10 +98,17 @@ impl Action {
             Self::Restart(places) => places.each(cluster, Node::restart),
             Self::Pause(places) => places.each(cluster, infallible(Node::pause)),
             Self::Slow(places) => places.each(cluster, |node| node.slow(Slowness::default())),
+            Self::Throttle(places) => places.each(cluster, |node| node.slow(Slowness::THROTTLED)),
             Self::Resume(places) => places.each(cluster, infallible(Node::resume)),
             Self::Wipe(places) => places.each(cluster, Node::wipe_disk).map(|states| states + "\nwiped"),
             Self::Partition { place, other, one_way } => partition(cluster, place, other.as_deref(), *one_way),
+            Self::Impair { place, impairments } => impair(cluster, place, impairments),
+            Self::Cut => {
+                wan.context("there is no second region; start `edkv dev --standby`")?.cut();
+                Ok("the regions cannot hear each other".to_owned())
+            }
             Self::Heal => {
+                wan.inspect(|wan| wan.heal());
                 cluster.heal();
                 Ok("every link works again".to_owned())
             }
@@ -121,6 +140,14 @@ fn partition(cluster: &Cluster, place: &str, other: Option<&str>, one_way: bool)
         Some(other) if one_way => network.partition_one_way(place, other),
         Some(other) => network.partition(place, other),
     });
+    Ok(cluster.partitions().join("\n"))
+}
+
+fn impair(cluster: &Cluster, place: &str, impairments: &[Impairment]) -> Result<String> {
+    nodes_in(cluster, place)?;
+    // What can be refused goes first, so that a refusal changes nothing.
+    let (first, rest): (Vec<Impairment>, _) = impairments.iter().partition(|it| it.needs_wire());
+    first.into_iter().chain(rest).try_for_each(|impairment| cluster.impair(place, impairment))?;
     Ok(cluster.partitions().join("\n"))
 }
 

@@ -5,6 +5,7 @@
 
 mod action;
 mod console;
+mod regions;
 
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -14,10 +15,11 @@ use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
 use edkv_cluster::{AdminOp, ClusterFile, ClusterId, Feed, NodeEntry, NodeState, Timing};
-use edkv_lab::{Cluster, Node, Options, Rtt, State, Threads, wait_for};
+use edkv_lab::{Cluster, Node, Options, Rtt, State, Threads, Wan, WireFlags, wait_for};
 
 use self::action::Action;
 use self::console::{Request, say};
+use self::regions::FarRegion;
 
 /// How often to check for nodes that have exited by themselves.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,6 +51,8 @@ pub(crate) struct Args {
     /// The round trip between zones: one for all, or a range such as 4-8ms
     #[arg(long, default_value = "6ms")]
     rtt: Rtt,
+    #[command(flatten)]
+    wire: WireFlags,
     /// How long a partitioned leader keeps serving. Use a longer lease to have time to lose a put by hand [default: 200ms
     /// for every 8 nodes on a core]
     #[arg(long, value_name = "TIME", value_parser = edkv_cluster::parse_duration)]
@@ -61,6 +65,16 @@ pub(crate) struct Args {
     /// Connect every client from this zone, such as b, with its delays and partitions [default: no delay for clients]
     #[arg(long, value_name = "ZONE")]
     client_zone: Option<String>,
+    // Off by default, since it takes three more listeners for each node. Turn it on to run an application in every zone. See
+    // journal/3141-following-the-leaders.md.
+    /// Also serve the client ports at 127.0.1.1 with zone a's delays and partitions, at 127.0.2.1 with zone b's, and so on
+    #[arg(long)]
+    zone_addresses: bool,
+    // Off by default, since it doubles the nodes. Turn it on to try the loss of a region. See journal/2820-a-second-region.md.
+    /// Also start a standby in a second region, this round trip away
+    #[arg(long, value_name = "TIME", num_args = 0..=1, default_missing_value = "30ms")]
+    #[arg(value_parser = edkv_cluster::parse_duration)]
+    standby: Option<Duration>,
     /// Threads for each node [default: a share of half the cores]
     #[arg(long)]
     threads: Option<usize>,
@@ -81,19 +95,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
 }
 
-fn run_cluster(args: Args) -> Result<()> {
+fn options_for(args: Args) -> Result<Options> {
     let Args {
-        shards,
-        replicas,
-        nodes_per_zone,
-        rtt,
-        lease,
-        leader_zones,
-        client_zone,
-        threads,
-        port,
-        data,
-        action: _,
+        shards, replicas, nodes_per_zone, rtt, wire, lease, leader_zones, client_zone, threads, port, data, ..
     } = args;
     let nodes = replicas.saturating_mul(nodes_per_zone);
     let usual = timing_for(nodes, thread::available_parallelism().map_or(1, NonZero::get));
@@ -108,8 +112,10 @@ fn run_cluster(args: Args) -> Result<()> {
     let defaults = Options {
         timing,
         feed: FEED,
+        wire: wire.wire(false)?,
         has_replica_addresses: true,
         client_zone,
+        has_zone_addresses: args.zone_addresses,
         low_priority,
         spares_per_zone: SPARES_PER_ZONE,
         ..Options::new(env::current_exe()?)
@@ -118,7 +124,13 @@ fn run_cluster(args: Args) -> Result<()> {
     if let Some(zone) = options.client_zone.as_ref().filter(|zone| !options.zones().contains(zone)) {
         anyhow::bail!("--client-zone is {zone:?}, but the zones are {}", options.zones().join(", "));
     }
+    Ok(options)
+}
 
+fn run_cluster(args: Args) -> Result<()> {
+    let wan = args.standby.map(|round_trip| anyhow::Ok((Wan::new(round_trip)?, round_trip))).transpose()?;
+    let options = wan.iter().fold(options_for(args)?, |options, (wan, _)| wan.behind(options));
+    ensure!(wan.is_none() || options.wire.is_none(), "--standby does not work with --wire");
     let cluster = Cluster::start_uninitialized(options)?;
     say(format!("starting {} nodes, with their data and logs in {}", cluster.nodes().len(), cluster.dir().display()));
     delete_member_files(&cluster)?;
@@ -129,13 +141,15 @@ fn run_cluster(args: Args) -> Result<()> {
         hopeless => Ok(hopeless),
     })??;
     wait_for("the nodes to learn each other's addresses", || check_addresses(&cluster))?;
-    let id = cluster.current_placement()?.ids.pop().unwrap_or_default();
-    let requests = console::open(cluster.dir(), || say(welcome(&cluster, id)))?;
+    let id = cluster.current_placement()?.ids_for_clients().pop().unwrap_or_default();
+    let far = wan.map(|(wan, round_trip)| FarRegion::start(&cluster, wan, round_trip)).transpose()?;
+    let welcomes = Vec::from_iter([welcome(&cluster, id)].into_iter().chain(far.as_ref().map(FarRegion::welcome)));
+    let requests = console::open(cluster.dir(), || say(welcomes.join("\n")))?;
 
-    let last_request = serve_requests(&cluster, &requests)?;
+    let last_request = serve_requests(&cluster, far.as_ref().map(|far| &far.wan), &requests)?;
     say("stopping the nodes".to_owned());
     cluster.heal();
-    let outcome = cluster.stop_all();
+    let outcome = far.map_or(Ok(()), |far| far.cluster.stop_all()).and(cluster.stop_all());
     let farewell = format!("stopped; the data stays in {}", cluster.dir().display());
     drop(cluster);
     let is_clean = outcome.is_ok();
@@ -199,6 +213,12 @@ fn timing_for(nodes: usize, cores: usize) -> Timing {
     Timing { lease: usual.lease * factor, heartbeat: usual.heartbeat * factor }
 }
 
+/// One node of each zone, so that the cluster is still found after a node is killed.
+fn seeds(cluster: &Cluster) -> String {
+    let zones = cluster.nodes().chunk_by(|one, next| one.zone() == next.zone());
+    zones.map(|zone| zone[0].entry().client).collect::<Vec<_>>().join(",")
+}
+
 fn welcome(cluster: &Cluster, id: ClusterId) -> String {
     let Options { shards, replicas, rtt, client_zone, port, .. } = cluster.options();
     // Print the program's directory: after `cargo run`, the program is not on the PATH.
@@ -206,9 +226,7 @@ fn welcome(cluster: &Cluster, id: ClusterId) -> String {
     let programs = program.parent().unwrap_or(&program).display();
     let NodeEntry { client: first, replica, .. } = cluster.nodes()[0].entry();
     let place = client_zone.as_ref().map_or(String::new(), |zone| format!(", and every client is in zone {zone}"));
-    // List one node of each zone, so that the command line still finds the cluster after a node is killed.
-    let zones = cluster.nodes().chunk_by(|one, next| one.zone() == next.zone());
-    let addresses = zones.map(|zone| zone[0].entry().client).collect::<Vec<_>>().join(",");
+    let addresses = seeds(cluster);
     format!(
         "ready: {shards} shards of {replicas} replicas, zones {rtt} apart, clients at {first}
 Reads from replicas are at {replica}{place}.
@@ -233,7 +251,7 @@ Break it from here, or from there with `edkv dev` in front:
 }
 
 /// Performs requests until one is `quit`, and returns that request.
-fn serve_requests(cluster: &Cluster, requests: &Receiver<Request>) -> Result<Request> {
+fn serve_requests(cluster: &Cluster, wan: Option<&Wan>, requests: &Receiver<Request>) -> Result<Request> {
     loop {
         let alive: Vec<&Node> = cluster.members().into_iter().filter(|node| node.pid().is_some()).collect();
         let request = requests.recv_timeout(WATCH_INTERVAL);
@@ -243,7 +261,7 @@ fn serve_requests(cluster: &Cluster, requests: &Receiver<Request>) -> Result<Req
         match request {
             Ok(request) if matches!(request.action, Action::Quit) => return Ok(request),
             Ok(request) => {
-                let outcome = request.action.perform(cluster);
+                let outcome = request.action.perform(cluster, wan);
                 request.answer(outcome);
             }
             Err(RecvTimeoutError::Timeout) => {}

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use edkv_client::{Connection, Reply};
 
+use super::asking::{ask, field};
 use super::from_edkv::Led;
-use super::source::{ask, field};
 
 /// The commands that run a script which may write. They lack the flag `write`.
 const WRITING_SCRIPTS: [&str; 2] = ["eval", "evalsha"];

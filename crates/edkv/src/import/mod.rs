@@ -3,20 +3,26 @@
 //! There is one step, the [pass]: mark every shard, compare every key of the source with edkv's, write the keys that
 //! are missing, and sync from the marks. A shard is finished by a pass that wrote nothing to the shard and whose sync
 //! succeeded, because that pass has read a durable copy of every key. So copying, verifying, redoing what a failover
-//! lost and resuming after an interruption are all the same code. The only state between runs is the
-//! record of a [cutover].
+//! lost and resuming after an interruption are all the same code. A standby only
+//! [notes](note) which runs are unfinished. With `--follow`, [rounds](follow) take the place of the later passes.
+//! The cluster's role decides [what a pass may change](access).
 
+mod access;
 mod activity;
-mod cutover;
-mod fingerprint;
+mod asking;
+mod changes;
+mod follow;
 mod from_edkv;
-mod hidden;
 mod list;
+mod note;
 #[cfg(test)]
 mod odd_replies;
 mod pass;
 mod pipeline;
+mod promotion;
+mod small_strings;
 mod source;
+mod stopping;
 mod stream;
 mod target;
 mod value;
@@ -28,17 +34,18 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use edkv_client::{Client, Error, ReadCommands};
+use edkv_client::{Client, Error};
 use edkv_wire::Receipt;
-use edkv_wire::import::{GUARDED, UNDOING};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::time::timeout;
 
-use self::cutover::Cutover;
-pub(crate) use self::cutover::note_restore;
-use self::pass::{Findings, Pass};
+use self::access::Access;
+use self::follow::{Attached, Follower};
+use self::note::Entry;
+use self::pass::{Findings, Mode, Pass};
 use self::pipeline::{RateFlags, RateLimit};
+pub(crate) use self::promotion::Cutover;
 use self::source::{Source, SourceFlags};
 use self::target::Target;
 use crate::remote::{Exit, Failure, Remote, Report};
@@ -52,6 +59,7 @@ const MAX_PASSES: u32 = 10;
 const MAX_CLOCK_SKEW_MS: i64 = 2000;
 /// The words of a `NOPERM` that forbids a key. One that forbids the command says "permissions to run".
 const KEY_IS_FORBIDDEN: &str = "permissions to access";
+const OTHER_DATABASE: &str = "edkv has only one database; --db chooses the one to copy";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -72,24 +80,28 @@ struct Policy {
     #[arg(long = "match", value_name = "PATTERN", default_value = "*")]
     pattern: OsString,
     // Off by default. Lets a rerun bring changed keys up to date, a gain that was not measured: with --delete, a rerun
-    // over 1,000,000 unchanged strings took 20 s, and the first copy 36. Off because a rerun after the cutover would
-    // undo synced writes. Turn it on for the last run before the cutover, and never after. See
-    // journal/103-importing-by-comparing.md.
-    /// Overwrite a key that edkv holds with another value or expiry [default: keep the key, and name it]
+    // over 1,000,000 unchanged strings took 20 s, and the first copy 36. Off so that a second source overwrites no key
+    // of the first. Turn it on for the last run before `edkv promote`. See journal/103-importing-by-comparing.md.
+    /// Overwrite a key that the standby holds with another value or expiry [default: keep the key, and name it]
     #[arg(long)]
     replace: bool,
     // Off by default. Makes edkv an exact copy of the source. Off so that several sources can go
-    // into one cluster, and a rerun deletes no new key. Turn it on for the last run before the cutover, and never
-    // after. See journal/103-importing-by-comparing.md, journal/bugs/169-the-import-deleted-on-a-wrong-servers-word.md and
+    // into one cluster, and a rerun deletes no new key. Turn it on for the last run before `edkv promote`.
+    // See journal/103-importing-by-comparing.md, journal/bugs/169-the-import-deleted-on-a-wrong-servers-word.md and
     // docs/operations/migrating.md.
-    /// Delete the keys that edkv has and the source lacks [default: keep the keys, and count them]
+    /// Delete the keys that the standby has and the source lacks [default: keep the keys, and count them]
     #[arg(long)]
     delete: bool,
-    // Off by default, so that a last import which is run again undoes no synced write. Turn it on if the cluster has only had a
-    // rehearsal's writes, or to add another source. See journal/1240-the-cutover-is-recorded.md.
-    /// Change a cluster that is in use: another client than an import has written to it, or may have
-    #[arg(long)]
-    undo_later_writes: bool,
+    // Off by default, so that a script which runs again after `edkv promote` brings no deleted key back. Turn it on to add
+    // another source, or to restore deleted keys. See journal/2560-an-import-writes-to-a-standby.md.
+    /// Add the keys that edkv lacks, even after `edkv promote`. This can bring back keys that edkv's clients have deleted
+    #[arg(long, conflicts_with_all = ["replace", "delete"])]
+    only_missing: bool,
+    // Off by default, since it needs PSYNC and does not end by itself. It cuts the writers' stop from a whole pass to under a
+    // second. Turn it on wherever the source allows PSYNC. See journal/2910-following-a-redis.md.
+    /// Keep the standby up to date with the source, until `edkv promote --stop-source`. Implies --replace and --delete
+    #[arg(long, conflicts_with = "only_missing")]
+    follow: bool,
 }
 
 impl Policy {
@@ -133,33 +145,91 @@ struct Summary {
     skipped: BTreeMap<(u32, Vec<u8>), String>,
     /// The masters that may have taken writes during the import.
     written_masters: Vec<String>,
-    /// See [`Pass::is_in_use`].
-    is_in_use: bool,
 }
 
-pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    edkv_client::name_connections(if args.policy.undo_later_writes { UNDOING } else { GUARDED });
+pub(crate) fn run(mut args: Args) -> Result<ExitCode> {
+    args.policy.replace |= args.policy.follow;
+    args.policy.delete |= args.policy.follow;
+    let failure = |advice| move |error: anyhow::Error| Failure::new(Exit::Failed, &format!("{error:#}"), advice);
     args.remote.operate(async |client| {
-        let prepared = prepare(&args, &client).await;
-        let source = prepared.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), "Nothing changed."))?;
+        let (source, target, access) = prepare(&args, client).await.map_err(failure("Nothing changed."))?;
+        let (mut attached, mut entry) = (None, None);
+        if let Access::Linked(link) = access {
+            entry = Some(Entry::new(&target.client, link, args.remote.timeout));
+        }
+        if let Some(entry) = entry.filter(|_| args.policy.follow) {
+            entry.announce(args.source.name(), &args.policy).await.map_err(failure("No key has changed."))?;
+            let advice = "Nothing changed. If the source forbids PSYNC, import without --follow, stop the writers, and import \
+                          again with --replace --delete.";
+            eprintln!("Attaching to the source as a replica, which takes it about 5 s.");
+            let outcome = Attached::to(&source, args.policy.pattern()).await;
+            if outcome.is_err() {
+                // If the entry stays, `edkv promote` asks for another import.
+                drop(entry.end().await);
+            }
+            attached = Some(outcome.map_err(failure(advice))?);
+        }
+        access.warning().inspect(|warning| eprintln!("warning: {warning}"));
         let advice = "The import is incomplete. Remove the cause, and run the same command again.";
-        let summary = import(&source, &Target::new(client), &args).await;
-        let summary = summary.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), advice))?;
-        Ok(summary.report(&args.policy))
+        copy(&args, (&source, attached), (&target, entry), access).await.map_err(failure(advice))
     })
 }
 
-async fn prepare(args: &Args, client: &Client) -> Result<Source> {
-    let source = Source::discover(&args.source, RateLimit::new(args.rate)).await?;
-    ensure!(!args.policy.delete || has_keys(&source).await?, "the source is empty, so --delete would delete every key");
+async fn copy(
+    args: &Args,
+    (source, attached): (&Source, Option<Attached>),
+    (target, entry): (&Target, Option<Entry<'_>>),
+    access: Access,
+) -> Result<Report> {
+    let policy = &args.policy;
+    let Some(entry) = entry else {
+        return Ok(run_passes(source, target, policy, access).await?.report(policy, access));
+    };
+    entry.begin(args.source.name(), policy).await?;
+    if let Some(attached) = attached {
+        return Follower::new(target, policy, access, entry).run(attached).await;
+    }
+    let summary = entry.unless_replaced(run_passes(source, target, policy, access)).await?;
+    if summary.is_whole() {
+        entry.end().await?;
+    }
+    Ok(summary.report(policy, access))
+}
+
+async fn prepare(args: &Args, mut client: Client) -> Result<(Source, Target, Access)> {
+    let source = Source::discover(&args.source, args.remote.credentials.plaintext, RateLimit::new(args.rate)).await?;
+    ensure!(
+        !args.policy.delete || has_keys(&source).await?,
+        "the source is empty, so the import would delete every key"
+    );
     source.check_hides_no_key(args.policy.pattern()).await?;
     // Every key would verify, and the operator might then delete the only copy.
-    let history = history(client).await.context("cannot reach edkv")?;
+    let history = history(&client).await.context("cannot reach edkv")?;
     ensure!(
         !source.has_history(history),
         "--from and --addr name the same cluster; --addr must name the one to copy to"
     );
-    let offset_ms = clock_offset_ms(client, args.remote.timeout).await.context("cannot read edkv's clock")?;
+    check_clocks(&source, &client, args.remote.timeout).await?;
+    let access = Access::to(&client, &args.policy).await.context("cannot import into edkv")?;
+    if args.policy.follow {
+        ensure!(
+            matches!(access, Access::Linked(_)),
+            "--follow needs a standby; `edkv follow` makes an empty cluster one"
+        );
+        ensure!(
+            !source.masters[0].features.is_edkv,
+            "--follow is for Redis; `edkv follow SOURCE` follows another edkv"
+        );
+    }
+    if let Access::Linked(link) = access {
+        edkv_client::link_connections(link);
+        client = args.remote.connect_again(&client).await.context("cannot reach edkv")?;
+    }
+    Ok((source, Target::new(client), access))
+}
+
+async fn check_clocks(source: &Source, client: &Client, time_limit: Duration) -> Result<()> {
+    let offset_ms = clock_offset_ms(client, time_limit).await.context("cannot read edkv's clock")?;
     for master in &source.masters {
         let (skew_ms, address) = ((master.clock_offset_ms - offset_ms).abs(), &master.address);
         ensure!(
@@ -167,15 +237,11 @@ async fn prepare(args: &Args, client: &Client) -> Result<Source> {
             "the clocks of edkv and of {address} differ by {skew_ms} ms, so keys would expire at the wrong time"
         );
     }
-    Ok(source)
+    Ok(())
 }
 
 /// The history of one of edkv's shards.
 async fn history(client: &Client) -> Result<u64> {
-    match client.query("EXISTS", "", &[]).await {
-        Err(Error::Rejected(error)) if error.code() == "NOPERM" => {}
-        answer => return Ok(answer?.receipt.history),
-    }
     // A mark needs no right to its key.
     Ok(match client.command("ED.MARK", "", &[b"SHARD"]).await {
         // Earlier builds lack the word, and their marks are always of one shard.
@@ -212,51 +278,8 @@ async fn clock_offset_ms(client: &Client, time_limit: Duration) -> Result<i64> {
     Ok(value::time_ms(&time.await??)? - unix_ms())
 }
 
-const BLIND: &str = "edkv's user may not read every key that this import covers, so only a first run without --replace and \
-                     --delete can change anything. Give the user `~*`, or name its keys with --match.";
-
-async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &Args) -> Result<Summary> {
-    let is_last = policy.replace && policy.delete;
-    let is_limited = hidden::target_hides_keys(&target.client, b"*").await?;
-    // Such a user's rights may grow at any time, and then show keys that edkv has had all along.
-    let is_blind = is_limited && hidden::target_hides_keys(&target.client, policy.pattern()).await?;
-    let view = if is_blind {
-        if !policy.undo_later_writes {
-            eprintln!("warning: {BLIND}");
-        }
-        fastrand::u32(1..)
-    } else if is_limited {
-        fingerprint::hash_of((remote.user(), policy.pattern())) as u32
-    } else {
-        0
-    };
-    let mut cutover = Cutover::read(&target.client, remote.timeout, view).await?;
-    // The application may start at any moment now, so a run that has nothing to bring must write nothing.
-    if cutover.was_finished() && !policy.undo_later_writes {
-        let summary = run_passes(source, target, policy, true).await?;
-        if summary.skipped.is_empty() || cutover.is_in_use(target).await? {
-            return Ok(summary);
-        }
-    }
-    // The cluster stays in use while any of its own writes is left.
-    if policy.undo_later_writes && is_last && policy.pattern() == b"*" {
-        cutover.begin_undoing().await?;
-    } else if (is_blind && (policy.replace || policy.delete)) || cutover.is_in_use(target).await? {
-        return run_passes(source, target, policy, !policy.undo_later_writes).await;
-    } else {
-        cutover.guard(target).await?;
-    }
-    let summary = run_passes(source, target, policy, false).await?;
-    if cutover.was_finished() || (is_last && summary.is_whole()) {
-        cutover.finish().await?;
-    } else {
-        cutover.note_copy(target).await?;
-    }
-    Ok(summary)
-}
-
-async fn run_passes(source: &Source, target: &Target, policy: &Policy, is_in_use: bool) -> Result<Summary> {
-    let mut summary = Summary { is_in_use, ..Summary::default() };
+async fn run_passes(source: &Source, target: &Target, policy: &Policy, access: Access) -> Result<Summary> {
+    let mut summary = Summary::default();
     // How many uninterrupted passes each unfinished shard has had.
     let count = target.client.shard_count();
     let mut unfinished: BTreeMap<u32, u32> = (0..count).map(|shard| (shard, 0)).collect();
@@ -267,7 +290,8 @@ async fn run_passes(source: &Source, target: &Target, policy: &Policy, is_in_use
         let start = |(&shard, &passes)| (shard, Findings::new(passes + 1 == MAX_COMPLETE_PASSES));
         let shards = unfinished.iter().map(start).collect::<BTreeMap<_, _>>().into();
         let progress = progress_bar(summary.passes, source.key_count());
-        let findings = Pass { source, target, policy, is_in_use, shards }.run(&progress).await;
+        let mode = if summary.passes == 1 && !policy.replace { Mode::Fill } else { Mode::Verify };
+        let findings = Pass { source, target, policy, access, mode, shards }.run(&progress).await;
         progress.finish_and_clear();
         let findings = findings?;
         eprintln!("Pass {}: {}", summary.passes, describe(&findings));
@@ -286,8 +310,9 @@ async fn run_passes(source: &Source, target: &Target, policy: &Policy, is_in_use
     }
     check_not_split(&target.client, count).await?;
     if source.chosen_db.is_none() {
-        let why = "edkv has only one database; --db chooses the one to copy";
-        summary.skipped.extend(other_databases(source, policy).await?.into_iter().map(|key| (key, why.to_owned())));
+        summary
+            .skipped
+            .extend(other_databases(source, policy).await?.into_iter().map(|key| (key, OTHER_DATABASE.to_owned())));
     }
     source.check_hides_no_key(policy.pattern()).await?;
     summary.written_masters = source.find_written_masters().await?;
@@ -346,21 +371,22 @@ impl Summary {
         self.skipped.is_empty() && self.written_masters.is_empty()
     }
 
-    fn report(self, policy: &Policy) -> Report {
+    fn report(self, policy: &Policy, access: Access) -> Report {
         let exit = if self.is_whole() { Exit::Done } else { Exit::Failed };
-        let Self { passes, written, verified, extra, skipped, written_masters, is_in_use } = self;
+        let Self { passes, written, verified, extra, skipped, written_masters } = self;
+        let is_linked = matches!(access, Access::Linked(_));
         let mut advice = format!("{verified} keys are verified and durable.");
-        if policy.delete {
+        if policy.delete && is_linked {
             advice += &format!(" Deleted {extra} keys that the source lacks.");
         } else if extra > 0 {
-            advice += &format!(" edkv also has {extra} keys that the source lacks; --delete would delete them.");
-        }
-        if is_in_use && !skipped.is_empty() {
             advice += &format!(
-                "\nerror: edkv has been used for more than imports, or not every node can show otherwise, so nothing \
-                 was changed. Standard output names the {} keys that would change. To give up edkv's own writes to \
-                 them, add --undo-later-writes.",
-                skipped.len()
+                " edkv also has {extra} keys that the source lacks{}.",
+                if is_linked { "; --delete would delete them" } else { "" }
+            );
+        }
+        if let (Access::Compares(why), count @ 1..) = (access, skipped.len()) {
+            advice += &format!(
+                "\nerror: nothing was changed, since {why}. Standard output names the {count} keys that differ."
             );
         } else if !skipped.is_empty() {
             advice += &format!("\nerror: {} keys were not taken. Standard output names them.", skipped.len());

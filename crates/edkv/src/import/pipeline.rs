@@ -13,15 +13,25 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Fault;
-use super::source::{Features, Master};
 use super::value::{ScanStep, Server, Type, check_size, integer, scan_step, time_ms};
 
 /// How long the source may take to answer.
 pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 /// The most keys that one command asks about.
-const STEP: usize = 1000;
+pub(super) const STEP: usize = 1000;
 /// The size assumed for a collection, if the source does not allow `MEMORY USAGE`.
 const UNKNOWN_SIZE: usize = 256 << 10;
+
+/// The commands that not every version has.
+#[derive(Clone, Copy)]
+pub(super) struct Features {
+    /// `PEXPIRETIME`, since Redis 7.0.
+    pub(super) expire_time: bool,
+    /// `HPEXPIRETIME`, since Redis 7.4 and Valkey 9.
+    pub(super) field_expiries: bool,
+    /// The `ED.` commands, and members that expire.
+    pub(super) is_edkv: bool,
+}
 
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Speed")]
@@ -29,7 +39,7 @@ pub(super) struct RateFlags {
     /// The most bytes to read from the source in a second
     #[arg(long, value_name = "SIZE", default_value = "50MiB", value_parser = positive_size)]
     rate: ByteSize,
-    // Off by default, since any limit would suit only some sources. Spares the source, which runs four or five commands
+    // Off by default, since any limit would suit only some sources. Spares the source, which runs three to five commands
     // for each key in each pass. Set it if the import slows the source's own clients.
     /// The most keys to look at in a second [default: no limit]
     #[arg(long, value_name = "N")]
@@ -87,7 +97,7 @@ struct Request {
 }
 
 pub(super) struct Pipeline {
-    /// Each caller waits for its reply, so the keys of one scan step bound the queue.
+    /// Each caller waits for its reply, so the keys of a few scan steps bound the queue.
     requests: mpsc::UnboundedSender<Request>,
     address: String,
     features: Features,
@@ -96,11 +106,16 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
-    pub(super) fn start(connection: Connection, master: &Master, limit: RateLimit) -> Self {
+    pub(super) fn start(
+        connection: Connection,
+        address: String,
+        features: Features,
+        clock_offset_ms: i64,
+        limit: RateLimit,
+    ) -> Self {
         let (requests, queue) = mpsc::unbounded_channel();
         tokio::spawn(exchange(connection, queue, limit.bytes.clone()));
-        let Master { features, clock_offset_ms, .. } = *master;
-        Self { requests, address: master.address.clone(), features, clock_offset_ms, limit }
+        Self { requests, address, features, clock_offset_ms, limit }
     }
 
     /// The Unix time by the master's clock.
@@ -111,7 +126,7 @@ impl Pipeline {
     /// One step of `SCAN`, or of `ED.SCAN` on the shard of `shard_key`.
     pub(super) async fn scan(
         &self,
-        shard_key: Option<&str>,
+        shard_key: Option<&super::from_edkv::ShardKey>,
         cursor: &[u8],
         pattern: &[u8],
     ) -> anyhow::Result<ScanStep> {
@@ -119,8 +134,8 @@ impl Pipeline {
         let count = self.limit.keys.as_ref().map_or(STEP, |keys| (keys.per_second as usize / 10).clamp(1, STEP));
         let step = async {
             let count = count.to_string();
-            let command: Vec<&[u8]> = shard_key.map_or(vec![b"SCAN"], |key| vec![b"ED.SCAN", key.as_bytes()]);
-            let command = [&command[..], &[cursor, b"MATCH", pattern, b"COUNT", count.as_bytes()]].concat();
+            let command: Vec<&[u8]> = shard_key.map_or(vec![b"SCAN", cursor], |key| key.scan_from(cursor));
+            let command = [&command[..], &[b"MATCH", pattern, b"COUNT", count.as_bytes()]].concat();
             let [reply] = self.send([&command]).await?;
             scan_step(reply)
         };
@@ -149,13 +164,23 @@ impl Pipeline {
         if self.features.expire_time { 0 } else { 1000 }
     }
 
-    async fn send<const N: usize>(&self, commands: [&[&[u8]]; N]) -> Result<[Reply; N], Fault> {
-        let (mut encoded, (caller, replies)) = (Vec::new(), oneshot::channel());
-        commands.iter().for_each(|command| encode_request(&mut encoded, command));
+    pub(super) fn has_expire_time(&self) -> bool {
+        self.features.expire_time
+    }
+
+    /// Sends this many `commands`, and returns their replies, which may be errors.
+    pub(super) async fn exchange(&self, encoded: Vec<u8>, commands: usize) -> Result<Vec<Reply>, Fault> {
+        let (caller, replies) = oneshot::channel();
         // If the connection has failed, the request is dropped, and with it `caller`.
-        drop(self.requests.send(Request { encoded, commands: N, caller }));
+        drop(self.requests.send(Request { encoded, commands, caller }));
         let replies = replies.await.unwrap_or_else(|_| Err("the connection failed".to_owned()));
-        let replies = replies.map_err(|why| anyhow!("the source at {} failed: {why}", self.address))?;
+        Ok(replies.map_err(|why| anyhow!("the source at {} failed: {why}", self.address))?)
+    }
+
+    async fn send<const N: usize>(&self, commands: [&[&[u8]]; N]) -> Result<[Reply; N], Fault> {
+        let mut encoded = Vec::new();
+        commands.iter().for_each(|command| encode_request(&mut encoded, command));
+        let replies = self.exchange(encoded, N).await?;
         for reply in &replies {
             let Reply::Error(error) = reply else { continue };
             let text = error.to_string();

@@ -5,8 +5,9 @@
 //! ends the import. The seed's list of masters is only a lead: each master must be the node that the seed named, and
 //! must agree about the owner of every slot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::rc::Rc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use edkv_client::{Authorities, Connection, Connector, Credentials, Password, Reply};
@@ -16,9 +17,9 @@ use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
 use super::activity::Activity;
-use super::from_edkv::{Led, WAIT_FOR_ROOM, is_edkv};
-use super::hidden::check_hides_no_key;
-use super::pipeline::{Pipeline, RateLimit, SILENCE_LIMIT};
+use super::asking::{ask, field};
+use super::from_edkv::{Led, WAIT_FOR_ROOM, check_hides_no_key, is_edkv};
+use super::pipeline::{Features, Pipeline, RateLimit, SILENCE_LIMIT};
 use super::value::time_ms;
 use crate::remote::address;
 use crate::secrets::password;
@@ -52,8 +53,17 @@ pub(super) struct SourceFlags {
     db: Option<u32>,
 }
 
+impl SourceFlags {
+    /// What to call the source, and the database.
+    pub(super) fn name(&self) -> String {
+        self.db.filter(|&db| db != 0).map_or(self.from.clone(), |db| format!("{}, database {db}", self.from))
+    }
+}
+
 pub(super) struct Source {
-    login: Login,
+    login: Rc<Login>,
+    /// Where to ask for the masters: the address that was last used, and then the other nodes of a cluster.
+    seeds: Vec<String>,
     pub(super) masters: Vec<Master>,
     /// For each slot, an index into `masters`.
     owners: Vec<usize>,
@@ -67,6 +77,7 @@ pub(super) struct Master {
     /// The run id, the replication id, the counts of [`FLUSHES`], and in a cluster the configuration epoch and the
     /// master's view of who owns each slot. For edkv, see [`Led::state`].
     state: String,
+    pub(super) replication_id: String,
     /// The master's counters when the import began.
     activity: Activity,
     /// The number of keys in each database that is not empty.
@@ -76,36 +87,50 @@ pub(super) struct Master {
     pub(super) features: Features,
 }
 
-/// The commands that not every version has.
-#[derive(Clone, Copy)]
-pub(super) struct Features {
-    /// `PEXPIRETIME`, since Redis 7.0.
-    pub(super) expire_time: bool,
-    /// `HPEXPIRETIME`, since Redis 7.4 and Valkey 9.
-    pub(super) field_expiries: bool,
-    /// The `ED.` commands, and members that expire.
-    pub(super) is_edkv: bool,
-}
-
 /// One server's view of which masters hold the keys.
 struct Layout {
     /// Each master's [id](id_of) and address.
     masters: Vec<(String, String)>,
     /// For each slot, an index into `masters`.
     owners: Vec<usize>,
+    /// The addresses of a cluster's masters and replicas.
+    nodes: BTreeSet<String>,
 }
 
 struct Login {
     user: Option<String>,
     password: Option<Password>,
     tls: Option<Connector>,
+    allows_plaintext: bool,
 }
 
 impl Source {
-    /// Finds the masters.
-    pub(super) async fn discover(flags: &SourceFlags, limit: RateLimit) -> Result<Self> {
-        let login = Login::load(flags)?;
-        let layout = login.visit(&flags.from, async |connection| find_masters(connection, &flags.from).await).await?.1;
+    /// Finds the masters. With `allows_plaintext`, the password may cross the network without TLS.
+    pub(super) async fn discover(flags: &SourceFlags, allows_plaintext: bool, limit: RateLimit) -> Result<Self> {
+        Self::behind(&flags.from, Login::load(flags, allows_plaintext)?.into(), flags.db, limit).await
+    }
+
+    /// Finds the masters anew. A lone master that has become a replica names its successor, and nothing else is trusted to.
+    pub(super) async fn rediscover(&self) -> Result<Self> {
+        let mut first_error = None;
+        for seed in &self.seeds {
+            let found = async {
+                let info = self.visit(seed, async |connection| ask_text(connection, &["INFO"]).await).await?.1;
+                let master =
+                    field(&info, "master_host").zip(field(&info, "master_port")).filter(|_| !is_cluster(&info));
+                let seed = master.map_or(seed.clone(), |(host, port)| join(host, port));
+                Self::behind(&seed, self.login.clone(), self.chosen_db, self.limit.clone()).await
+            };
+            match found.await {
+                Ok(source) => return Ok(source),
+                Err(error) => first_error.get_or_insert(error),
+            };
+        }
+        Err(first_error.expect("there is a seed"))
+    }
+
+    async fn behind(seed: &str, login: Rc<Login>, chosen_db: Option<u32>, limit: RateLimit) -> Result<Self> {
+        let layout = login.visit(seed, async |connection| find_masters(connection, seed).await).await?.1;
         let mut masters = Vec::new();
         for (id, address) in &layout.masters {
             let describe = async |connection: &mut Connection| {
@@ -116,7 +141,32 @@ impl Source {
             };
             masters.push(login.visit(address, describe).await?.1);
         }
-        Ok(Self { login, masters, owners: layout.owners, chosen_db: flags.db, limit })
+        let others = layout.nodes.into_iter().filter(|address| address != seed);
+        let seeds = [seed.to_owned()].into_iter().chain(others).collect();
+        Ok(Self { login, seeds, masters, owners: layout.owners, chosen_db, limit })
+    }
+
+    /// Logs in at `address`, and runs `first` on the new connection.
+    pub(super) async fn visit<T>(
+        &self,
+        address: &str,
+        first: impl AsyncFnOnce(&mut Connection) -> Result<T>,
+    ) -> Result<(Connection, T)> {
+        self.login.visit(address, first).await
+    }
+
+    /// The addresses of the masters, and of the replicas that are attached to them now.
+    pub(super) async fn servers(&self) -> Result<BTreeSet<String>> {
+        let replica = |line: &str| {
+            let (host, rest) = line.strip_prefix("slave")?.split_once(":ip=")?.1.split_once(",port=")?;
+            // An import is a replica with no port.
+            rest.split(',').next().filter(|&port| port != "0").map(|port| join(host, port))
+        };
+        let with_replicas = async |Master { address, .. }: &Master| {
+            let info = self.visit(address, async |it| ask_text(it, &["INFO", "replication"]).await).await?.1;
+            anyhow::Ok(Vec::from_iter(info.lines().filter_map(replica).chain([address.clone()])))
+        };
+        Ok(try_join_all(self.masters.iter().map(with_replicas)).await?.into_iter().flatten().collect())
     }
 
     /// The database to copy.
@@ -153,7 +203,13 @@ impl Source {
             Ok(())
         };
         let (connection, ()) = self.login.visit(&master.address, prepare).await?;
-        Ok(Pipeline::start(connection, master, self.limit.clone()))
+        Ok(Pipeline::start(
+            connection,
+            master.address.clone(),
+            master.features,
+            master.clock_offset_ms,
+            self.limit.clone(),
+        ))
     }
 
     /// Connects to every master, in the order of `masters`.
@@ -191,14 +247,29 @@ impl Source {
 
 impl Master {
     /// The scans that together find the master's keys: one for a key of each shard of an edkv, and otherwise one.
-    pub(super) fn scans(&self) -> Vec<Option<&str>> {
-        self.activity.led().map_or(vec![None], |led| led.shard_keys.iter().map(|key| Some(key.as_str())).collect())
+    pub(super) fn scans(&self) -> Vec<Option<&super::from_edkv::ShardKey>> {
+        self.activity.led().map_or(vec![None], |led| led.shard_keys.iter().map(Some).collect())
     }
 
     /// Fails unless the master's state is as it was at the start. Returns the master's counters.
     async fn check_state(&self, connection: &mut Connection) -> Result<Activity> {
         let info = ask_text(connection, &["INFO", "all"]).await?;
-        let (state, activity) = observe(connection, &info).await?;
+        self.check_info(connection, &info).await
+    }
+
+    /// Like [`Self::check_state`], but returns how far the master's replication stream has come.
+    pub(super) async fn offset(&self, connection: &mut Connection) -> Result<u64> {
+        let read = async {
+            let info = ask_text(connection, &["INFO", "all"]).await?;
+            self.check_info(connection, &info).await?;
+            field(&info, "master_repl_offset").and_then(|it| it.parse().ok()).context("its INFO has no offset")
+        };
+        let offset = timeout(SILENCE_LIMIT, read).await.unwrap_or_else(|_| Err(anyhow!("it does not answer")));
+        offset.with_context(|| format!("cannot use the source at {}", self.address))
+    }
+
+    async fn check_info(&self, connection: &mut Connection, info: &str) -> Result<Activity> {
+        let (state, activity) = observe(connection, info).await?;
         ensure!(
             state == self.state,
             "it has restarted, failed over or been flushed, or its slots, another master's slots or its replication id \
@@ -234,14 +305,14 @@ impl Layout {
 }
 
 impl Login {
-    fn load(flags: &SourceFlags) -> Result<Self> {
+    fn load(flags: &SourceFlags, allows_plaintext: bool) -> Result<Self> {
         let password = password(flags.from_password_file.as_deref(), "EDKV_FROM_PASSWORD")?;
         ensure!(password.is_some() || flags.from_user.is_none(), "--from-user needs --from-password-file");
         let own = flags.from_tls_cert.as_deref().zip(flags.from_tls_key.as_deref());
         let own = own.map(|(certificate, key)| Identity::load(certificate, key)).transpose()?;
         let authorities = flags.from_tls_ca.as_deref().map(Authorities::load).transpose()?;
         let tls = authorities.map(|authorities| Connector::new(&authorities, own.as_ref()));
-        Ok(Self { user: flags.from_user.clone(), password, tls })
+        Ok(Self { user: flags.from_user.clone(), password, tls, allows_plaintext })
     }
 
     /// Logs in at `address`, and runs `first` on the new connection.
@@ -254,6 +325,11 @@ impl Login {
             let mut connection =
                 Connection::open(address, &Credentials { password: None, tls: self.tls.clone() }).await?;
             if let Some(password) = &self.password {
+                ensure!(
+                    self.allows_plaintext || connection.is_private()?,
+                    "its password would cross the network in clear text; give --from-tls-ca, or to go on without TLS, \
+                     pass --plaintext"
+                );
                 let user = self.user.as_deref().map(str::as_bytes);
                 let auth: Vec<_> = [Some(&b"AUTH"[..]), user, Some(password.reveal())].into_iter().flatten().collect();
                 // The error for an unknown command quotes the arguments, so keep only the error's first word.
@@ -275,11 +351,12 @@ async fn find_masters(connection: &mut Connection, seed: &str) -> Result<Layout>
     let info = ask_text(connection, &["INFO"]).await?;
     if !is_cluster(&info) {
         let masters = vec![(id_of(connection, &info).await?, seed.to_owned())];
-        return Ok(Layout { masters, owners: vec![0; SLOTS.into()] });
+        return Ok(Layout { masters, owners: vec![0; SLOTS.into()], nodes: BTreeSet::new() });
     }
-    let (mut masters, mut owners) = (Vec::new(), vec![None; SLOTS.into()]);
+    let (mut masters, mut owners, mut nodes) = (Vec::new(), vec![None; SLOTS.into()], BTreeSet::new());
     for row in ask(connection, &["CLUSTER", "SLOTS"]).await?.as_array().unwrap_or_default() {
         let (slots, master) = slot_range(row, seed).context("CLUSTER SLOTS got a malformed reply")?;
+        nodes.extend(row.as_array().unwrap_or_default().iter().filter_map(|node| Some(node_in(node, seed)?.1)));
         if !masters.contains(&master) {
             masters.push(master.clone());
         }
@@ -287,20 +364,29 @@ async fn find_masters(connection: &mut Connection, seed: &str) -> Result<Layout>
         owners.get_mut(slots).context("CLUSTER SLOTS gave slots that do not exist")?.fill(owner);
     }
     let owners = owners.into_iter().collect::<Option<_>>().context("some slots of its cluster have no master")?;
-    Ok(Layout { masters, owners })
+    Ok(Layout { masters, owners, nodes })
 }
 
 /// The slots of one row of `CLUSTER SLOTS`, and their master's id and address.
 fn slot_range(row: &Reply, seed: &str) -> Option<(std::ops::RangeInclusive<usize>, (String, String))> {
     let [first, last, master, ..] = row.as_array()? else { return None };
-    let [host, port, id, ..] = master.as_array()? else { return None };
-    let host = match host.as_str().unwrap_or_default() {
+    Some((first.as_int()?..=last.as_int()?, node_in(master, seed)?))
+}
+
+/// The id and the address of one node of such a row.
+fn node_in(node: &Reply, seed: &str) -> Option<(String, String)> {
+    let [host, port, id, ..] = node.as_array()? else { return None };
+    let port = port.as_int::<u16>()?;
+    let address = match host.as_str().unwrap_or_default() {
         // No host means the host that was asked.
-        "" => seed.rsplit_once(':')?.0.to_owned(),
-        ipv6 if ipv6.contains(':') => format!("[{ipv6}]"),
-        host => host.to_owned(),
+        "" => format!("{}:{port}", seed.rsplit_once(':')?.0),
+        host => join(host, port),
     };
-    Some((first.as_int()?..=last.as_int()?, (id.as_str()?.to_owned(), format!("{host}:{}", port.as_int::<u16>()?))))
+    Some((id.as_str()?.to_owned(), address))
+}
+
+fn join(host: &str, port: impl std::fmt::Display) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
 async fn describe(connection: &mut Connection, address: &str) -> Result<Master> {
@@ -323,7 +409,8 @@ async fn describe(connection: &mut Connection, address: &str) -> Result<Master> 
         Some(led) => [(0, led.keys)].into(),
         None => info.lines().filter_map(database).collect(),
     };
-    Ok(Master { address: address.to_owned(), features, state, activity, databases, clock_offset_ms })
+    let replication_id = field(&info, "master_replid").unwrap_or_default().to_owned();
+    Ok(Master { address: address.to_owned(), features, state, replication_id, activity, databases, clock_offset_ms })
 }
 
 /// The master's state and its counters.
@@ -383,20 +470,6 @@ fn own_row(rows: &[Vec<String>]) -> Result<&[String]> {
 
 fn is_cluster(info: &str) -> bool {
     field(info, "cluster_enabled") == Some("1")
-}
-
-pub(super) fn field<'a>(info: &'a str, name: &str) -> Option<&'a str> {
-    info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))
-}
-
-pub(super) async fn ask(connection: &mut Connection, command: &[&str]) -> Result<Reply> {
-    match connection.call(command).await.context("the connection failed (does it need --from-tls-ca?)")? {
-        Reply::Error(error) if error.to_string().starts_with("NOAUTH") => {
-            Err(anyhow!("it needs a password: give --from-password-file"))
-        }
-        Reply::Error(error) => Err(anyhow!("{} was answered with \"{error}\"", command.join(" "))),
-        reply => Ok(reply),
-    }
 }
 
 async fn ask_text(connection: &mut Connection, command: &[&str]) -> Result<String> {

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
 
 use anyhow::Context;
@@ -20,13 +19,15 @@ const STEP: usize = 256;
 /// a second worker. An entry may have been idle for less (below), since the time that its write took is not counted.
 const MOST_EXTRA_IDLE_MS: i64 = 250;
 const MOST_MISSING_IDLE_MS: i64 = 10_000;
+/// When an entry that Redis's `XNACK` has released counts as delivered: so long ago that anybody may claim it, by any clock.
+const RELEASED_MS: i64 = 86_400_000;
 /// The fields of an entry that stands in for a deleted one, while that is made pending.
 const PLACEHOLDER: [&[u8]; 2] = [b"", b""];
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Id(u64, u64);
 
-#[derive(PartialEq, Hash)]
+#[derive(PartialEq)]
 pub(super) struct Stream {
     /// Each entry's fields and values.
     entries: BTreeMap<Id, Vec<Vec<u8>>>,
@@ -36,7 +37,7 @@ pub(super) struct Stream {
     groups: BTreeMap<Vec<u8>, Group>,
 }
 
-#[derive(PartialEq, Hash)]
+#[derive(PartialEq)]
 struct Group {
     last_delivered: Id,
     entries_read: Option<i64>,
@@ -56,12 +57,6 @@ struct Pending {
 impl PartialEq for Pending {
     fn eq(&self, other: &Self) -> bool {
         (&self.consumer, self.deliveries) == (&other.consumer, other.deliveries)
-    }
-}
-
-impl Hash for Pending {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.consumer, self.deliveries).hash(state);
     }
 }
 
@@ -89,6 +84,10 @@ impl Stream {
             original.start() - copied.end() <= MOST_EXTRA_IDLE_MS
                 && copied.start() - original.end() <= MOST_MISSING_IDLE_MS
         })
+    }
+
+    pub(super) fn has_groups(&self) -> bool {
+        !self.groups.is_empty()
     }
 
     fn delivery_times(&self) -> impl Iterator<Item = &RangeInclusive<i64>> {
@@ -151,7 +150,7 @@ impl Group {
     /// `info` is the group's part of `XINFO GROUPS`.
     async fn read(server: &impl Server, key: &[u8], name: &[u8], info: &Reply) -> Result<Self, Fault> {
         let consumers = server.call("XINFO", b"CONSUMERS", &[key, name]).await?;
-        let consumers = items(consumers)?.iter().map(name_in).collect::<Result<_, _>>()?;
+        let mut consumers: BTreeSet<_> = items(consumers)?.iter().map(name_in).collect::<Result<_, _>>()?;
         let (mut pending, mut from) = (BTreeMap::<Id, _>::new(), Some(Id::default()));
         while let Some(start) = from {
             let [start, count] = [start.to_string(), STEP.to_string()];
@@ -162,8 +161,13 @@ impl Group {
                 let Some([id, Reply::Bulk(consumer), idle, deliveries]) = row.as_array() else {
                     return Err(malformed());
                 };
-                let (consumer, deliveries, delivered_ms) =
-                    (consumer.clone(), integer(deliveries)?, asked_ms - integer(idle)?..=answered_ms - integer(idle)?);
+                // A released entry has no idle time and no consumer. In edkv, a consumer with an empty name holds it.
+                let delivered_ms = match integer(idle)? {
+                    ..0 if consumer.is_empty() => RELEASED_MS..=RELEASED_MS,
+                    idle => asked_ms - idle..=answered_ms - idle,
+                };
+                consumers.insert(consumer.clone());
+                let (consumer, deliveries) = (consumer.clone(), integer(deliveries)?);
                 pending.insert(Id::parse(Some(id))?, Pending { consumer, deliveries, delivered_ms });
             }
             from = pending.keys().next_back().and_then(|last| last.next()).filter(|_| rows.len() == STEP);
@@ -246,4 +250,39 @@ fn items(reply: Reply) -> Result<Vec<Reply>, Fault> {
 
 fn malformed() -> Fault {
     anyhow::anyhow!("a read of a stream got a malformed reply").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A server whose one group has these consumers, and one entry that has been pending for this long, with no name.
+    struct Unowned(&'static [&'static str], i64);
+
+    impl Server for Unowned {
+        async fn call(&self, name: &str, _: &[u8], _: &[&[u8]]) -> Result<Reply, Fault> {
+            let bulk = |text: &str| Reply::Bulk(text.into());
+            Ok(Reply::Array(match name {
+                "XINFO" => self.0.iter().map(|name| Reply::Array(vec![bulk("name"), bulk(name)])).collect(),
+                _ => vec![Reply::Array(vec![bulk("1-0"), bulk(""), Reply::Int(self.1), Reply::Int(1)])],
+            }))
+        }
+
+        fn is_edkv(&self) -> bool {
+            false
+        }
+
+        fn has_field_expiries(&self) -> bool {
+            false
+        }
+    }
+
+    #[tokio::test]
+    async fn an_entry_that_redis_has_released_equals_a_copy_that_anybody_may_claim() {
+        let info = Reply::Array(["last-delivered-id", "1-0"].map(|word| Reply::Bulk(word.into())).into());
+        let read = async |server| Group::read(&server, b"jobs", b"billing", &info).await.map_err(Fault::into_error);
+        let released = read(Unowned(&["worker"], -1)).await.unwrap();
+        assert!(released == read(Unowned(&["", "worker"], 5)).await.unwrap());
+        assert!(*released.pending[&Id(1, 0)].delivered_ms.end() < unix_ms() / 2);
+    }
 }

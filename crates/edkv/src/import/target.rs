@@ -3,7 +3,7 @@
 //! A string takes one `SET`. A collection may take many commands, and a failover could lose one in the middle. So a
 //! collection is built under a *temporary key* in the same slot, synced, and then renamed.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::value::{Collection, Contents, NO_SUCH_KEY, ScanStep, Server, Value, batches, integer, scan_step};
-use super::{Fault, KEY_IS_FORBIDDEN, list};
+use super::{Fault, KEY_IS_FORBIDDEN, MAX_CLOCK_SKEW_MS, list, unix_ms};
 
 /// Matches every temporary key.
 pub(super) const TEMPORARY_KEYS: &[u8] = b"{[0-9]*}edkv-import-in-progress:*";
@@ -44,6 +44,11 @@ impl fmt::Display for NoRoom {
     }
 }
 
+/// edkv has refused a command for another reason.
+#[derive(Debug, thiserror::Error)]
+#[error("edkv answered \"{0}\"")]
+pub(super) struct Rejected(Error);
+
 fn lacks_room(error: &Error) -> bool {
     matches!(error, Error::Rejected(reply) if ["OOM ", "DISKFULL "].iter().any(|it| reply.to_string().starts_with(it)))
 }
@@ -61,6 +66,8 @@ fn explain_forbidden_temporary(fault: Fault) -> Fault {
 pub(super) struct Target {
     pub(super) client: Client,
     has_deleted: Cell<bool>,
+    /// `Some` while the names of new temporary keys are wanted.
+    temporaries: RefCell<Option<Vec<Vec<u8>>>>,
 }
 
 /// A number whose text hashes to the slot.
@@ -82,7 +89,13 @@ pub(super) fn tag_of(wanted: u16) -> u32 {
 
 impl Target {
     pub(super) fn new(client: Client) -> Self {
-        Self { client, has_deleted: Cell::new(false) }
+        Self { client, has_deleted: Cell::new(false), temporaries: None.into() }
+    }
+
+    /// Also returns the name of each temporary key that `work` has used.
+    pub(super) async fn noting_temporaries<T>(&self, work: impl Future<Output = T>) -> (T, Vec<Vec<u8>>) {
+        self.temporaries.replace(Some(Vec::new()));
+        (work.await, self.temporaries.take().unwrap_or_default())
     }
 
     /// Sends a command. If this import has deleted keys, a command that finds no room is sent again for a while.
@@ -109,6 +122,7 @@ impl Target {
         }
         // No name is used twice, so a late write of an abandoned attempt can spoil no later attempt.
         let temporary = format!("{{{}{TEMPORARY_MARK}{:032x}", tag_of(slot(key)), fastrand::u128(..)).into_bytes();
+        self.temporaries.borrow_mut().iter_mut().for_each(|names| names.push(temporary.clone()));
         let mark = self.client.mark(key).await?;
         let built = self.build(&temporary, value).await.map_err(explain_forbidden_temporary);
         if let (Some(time), Ok(true)) = (&expires_at, &built) {
@@ -118,14 +132,20 @@ impl Target {
         if matches!(built, Ok(_) | Err(Fault::Skipped(_))) {
             self.client.sync(mark.receipt).await?;
         }
+        if matches!(built, Err(Fault::Skipped(_))) {
+            self.call("DEL", &temporary, &[]).await?;
+        }
         if !built? {
             // A concurrent import took the temporary key for an abandoned one.
             return Err(Fault::Interrupted("a collection was incomplete".to_owned()));
         }
         match self.command(if may_replace { "RENAME" } else { "RENAMENX" }, &temporary, &[key]).await {
-            // The collection has just expired. It must still replace the old value, as a `SET` would.
             Err(Error::Rejected(error)) if error.to_string() == NO_SUCH_KEY => {
-                if may_replace && value.ends_at().is_some() { self.delete(&[key.to_vec()]).await } else { Ok(()) }
+                if value.ends_at().is_none_or(|time| time > unix_ms() + MAX_CLOCK_SKEW_MS) {
+                    return Err(Fault::Interrupted("a collection was deleted before it had its name".to_owned()));
+                }
+                // The collection has just expired. It must still replace the old value, as a `SET` would.
+                if may_replace { self.delete(&[key.to_vec()]).await } else { Ok(()) }
             }
             outcome => Ok(outcome.map(drop)?),
         }
@@ -146,8 +166,19 @@ impl Target {
             Collection::SortedSet => ("ZADD", "ZCARD", batches(lasting.map(|(name, it)| [&it[..], name])).collect()),
         };
         let write = async |args: Vec<&[u8]>| self.call(add, key, &args).await.map(drop);
-        stream::iter(writes).map(Ok).try_for_each_concurrent(CHUNKS_IN_FLIGHT, write).await?;
-
+        let write_lasting = stream::iter(writes).map(Ok).try_for_each_concurrent(CHUNKS_IN_FLIGHT, write);
+        if value.element_expiries.is_empty() {
+            write_lasting.await?;
+            return Ok(integer(&self.call(count, key, &[]).await?)? as usize == elements.len());
+        }
+        // Another import may delete the key at any time, and a count cannot tell that from expiry. So the first element is a
+        // marker, with the key's own random name. If that is still there at the end, nothing has been deleted.
+        let (marker, remove): ([&[u8]; 2], _) = match collection {
+            Collection::Hash => ([key, b""], "HDEL"),
+            _ => ([b"0", key], "ZREM"),
+        };
+        self.call(add, key, &marker).await?;
+        write_lasting.await?;
         let write = async |(name, time): (&Vec<u8>, &i64)| {
             let (time, value) = (time.to_string().into_bytes(), &elements[name]);
             match collection {
@@ -157,7 +188,7 @@ impl Target {
             .map(drop)
         };
         stream::iter(&value.element_expiries).map(Ok).try_for_each_concurrent(MEMBERS_IN_FLIGHT, write).await?;
-        Ok(integer(&self.call(count, key, &[]).await?)? as usize >= elements.len() - value.element_expiries.len())
+        Ok(integer(&self.call(remove, key, &[key]).await?)? == 1)
     }
 
     /// Sends one of the writes that build a stream. A stream has more limits than the import can check beforehand, so a
@@ -178,8 +209,17 @@ impl Target {
 
     /// One step of a scan of `shard`.
     pub(super) async fn scan(&self, shard: u32, cursor: &[u8], pattern: &[u8]) -> Result<ScanStep, Fault> {
-        let args = [cursor, b"MATCH", pattern, b"COUNT", b"1000"];
-        scan_step(self.call("ED.SCAN", self.key_for(shard), &args).await?)
+        let (key, (first, last)) =
+            (self.key_for(shard), self.client.shards().swap_remove(shard as usize).slots.into_inner());
+        let slots = format!("{first}-{last}");
+        let args = [cursor, b"MATCH", pattern, b"COUNT", b"1000", b"SLOTS", slots.as_bytes()];
+        scan_step(match self.command("ED.SCAN", key, &args).await {
+            // A node of 0.1.0 takes no slots.
+            Err(Error::Rejected(error)) if error.to_string().contains("syntax error") => {
+                self.command("ED.SCAN", key, &args[..5]).await?
+            }
+            reply => reply?,
+        })
     }
 
     pub(super) fn key_for(&self, shard: u32) -> &[u8] {
@@ -213,7 +253,7 @@ impl From<Error> for Fault {
             Error::Unavailable { .. } | Error::Unknown { .. } | Error::Lost(_) => Self::Interrupted(error.to_string()),
             _ if lacks_room(&error) => Self::Fatal(anyhow!(NoRoom(error))),
             // Every size has been checked, so the cause is one that other keys would meet too.
-            _ => Self::Fatal(anyhow!("edkv answered \"{error}\"")),
+            _ => Self::Fatal(Rejected(error).into()),
         }
     }
 }

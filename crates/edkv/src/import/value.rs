@@ -45,7 +45,7 @@ pub(super) enum Type {
 }
 
 /// A type whose elements have names.
-#[derive(Clone, Copy, PartialEq, Hash)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Collection {
     Hash,
     Set,
@@ -55,7 +55,7 @@ pub(super) enum Collection {
 /// Fields and their values, or members and their scores. A set's members have empty values.
 pub(super) type Elements = BTreeMap<Vec<u8>, Vec<u8>>;
 
-#[derive(PartialEq, Hash)]
+#[derive(PartialEq)]
 pub(super) enum Contents {
     String(Vec<u8>),
     Collection(Collection, Elements),

@@ -10,7 +10,6 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use super::nodes::Nodes;
 use crate::backup::Directory;
-use crate::parallel::in_parallel;
 
 /// How many files are sent at once. Each waits for its nodes' disks, so there are more than a machine has cores.
 const STREAMS_PER_NODE: usize = 6;
@@ -36,7 +35,10 @@ pub(super) fn send_all(backup: &Directory, resharder: &Resharder, nodes: &Nodes)
         }
         Ok(())
     };
-    let sent = in_parallel(backup.files().collect(), MAX_STREAMS.min(STREAMS_PER_NODE * nodes.count()), send_file);
+    let streams = MAX_STREAMS.min(STREAMS_PER_NODE * nodes.count());
+    let send = || edkv_log::parallel::map(streams, &Vec::from_iter(backup.files()), |&file, _| send_file(file));
+    // A single file would be sent on this thread, where the caller's event loop forbids a second.
+    let sent = std::thread::scope(|scope| scope.spawn(send).join().expect("a panic ends the process"));
     progress.finish_and_clear();
     sent.map(|_| is_answering.into_inner())
 }

@@ -18,8 +18,10 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use self::nodes::Nodes;
-use crate::backup::Directory as Backup;
+use crate::archive::{self, Restore, Until};
+use crate::backup::{Directory as Backup, Local};
 use crate::cluster_status::ClusterStatus;
+use crate::regions::Source;
 use crate::remote::{EXIT_CODES, Exit, Failure, Report, conclude, how_to_name, line};
 use crate::secrets::CredentialFlags;
 
@@ -35,6 +37,7 @@ pub(crate) const STREAM_IDS_AHEAD: Duration = Duration::from_millis(edkv_store::
 const MAX_NAMED: usize = 8;
 /// The errors of a login that the restored users do not allow.
 const LOGIN_ERRORS: [&str; 3] = ["WRONGPASS", "NOAUTH", "NOPERM"];
+const EXISTS: &str = "The cluster exists, and the same command goes on.";
 const FINISH_OR_CANCEL: &str = "The init is pending, and the cluster may or may not have been made. The same command \
     finishes it, and `edkv init --cancel` undoes it unless it was made.";
 
@@ -44,9 +47,24 @@ pub(crate) struct Args {
     /// The cluster file. Every node in the file must be running, with an empty data directory
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
-    /// Restore the keys of this `edkv backup` directory into the new cluster. The number of shards may differ
+    /// Restore the keys of this `edkv backup`, in a directory or at s3://BUCKET/PREFIX, into the new cluster. The number of shards may differ
     #[arg(long, value_name = "BACKUP")]
     from: Option<PathBuf>,
+    // Off by default, since a standby refuses the application's writes. Turn it on to migrate. See
+    // journal/2560-an-import-writes-to-a-standby.md.
+    /// Make a standby, which takes only the writes of `edkv import` until `edkv promote`
+    #[arg(long, conflicts_with_all = ["from", "cancel"])]
+    standby: bool,
+    // None by default. Gains a copy that survives the source's region, for a second set of machines. See
+    // journal/2820-a-second-region.md.
+    /// Make a standby of the cluster that has a node at this client address. Give several, separated by commas. Or
+    /// restore an archive, at s3://BUCKET/PREFIX or a directory's path, into a standby
+    #[arg(long, value_name = "SOURCE", value_delimiter = ',', value_parser = archive::address_or_archive)]
+    #[arg(conflicts_with_all = ["from", "cancel", "standby"])]
+    follow: Vec<String>,
+    /// Restore the archive's last moment up to this time, such as 14:02 or 2027-01-10T14:02:00Z [default: the newest]
+    #[arg(long, value_name = "TIME", requires = "follow")]
+    until: Option<Until>,
     // Off by default. Restores the shards that a partial backup has. Off so that a partial backup never passes for a
     // whole one. Turn it on if no earlier backup or `edkv inspect --export` can supply the rest. See
     // journal/100-renewals-and-partial-backups.md, on partial backups, and docs/operations/backups.md.
@@ -93,7 +111,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     if !args.cancel {
         edkv_core::rebalance::check_size(&Placement::initial(&file))?;
     }
-    let backup = args.from.as_deref().map(Backup::verify).transpose()?;
+    let local = args.from.as_deref().map(Local::of).transpose()?;
+    let backup = local.as_ref().map(Local::verify).transpose()?;
     if let Some((backup, from)) = backup.as_ref().zip(args.from.as_deref()) {
         if !args.allow_missing_shards {
             backup.check_whole(from)?;
@@ -106,11 +125,33 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         let united = file.durable_keys.with(&rule.patterns).map_err(anyhow::Error::msg);
         file.durable_keys = united.context("cannot add the backup's durable_keys to those of the cluster file")?;
     }
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(init(&args, &file, backup.as_ref(), credentials));
+    let (runtime, as_json) = (tokio::runtime::Builder::new_current_thread().enable_all().build()?, args.json);
+    let result = match args.follow.is_empty() {
+        true => runtime.block_on(init(&args, &file, backup.as_ref(), credentials)),
+        false => runtime.block_on(init_following(Args { standby: true, ..args }, &file, credentials)),
+    };
     // Do not wait for a DNS lookup that may still be running.
     runtime.shutdown_background();
-    conclude(result, args.json)
+    conclude(result, as_json)
+}
+
+/// Makes an import's standby, which takes no client's write, and then has that follow the source. A second run goes on.
+async fn init_following(args: Args, file: &ClusterFile, credentials: Credentials) -> Result<Report, Failure> {
+    if let Some(place) = archive::among(&args.follow, args.until)? {
+        let restore = Restore::for_init(place, args.until, file).await?;
+        init(&args, file, None, credentials.clone()).await?;
+        return restore.finish_init(file, credentials).await.map_err(|failure| failure.after(EXISTS));
+    }
+    let source = Source::for_init(&args.follow, file, credentials.clone()).await?;
+    let has_id = async |node: &edkv_cluster::NodeEntry| {
+        let ask = async { edkv_client::Connection::open(&node.client, &credentials).await?.cluster_id().await };
+        matches!(timeout(PAUSE.1 * 4, ask).await, Ok(Ok(Some(_))))
+    };
+    if !futures_util::future::join_all(file.nodes.iter().map(has_id)).await.contains(&true) {
+        source.check_is_free()?;
+    }
+    init(&args, file, None, credentials.clone()).await?;
+    source.finish_init(file, credentials).await.map_err(|failure| failure.after(EXISTS))
 }
 
 async fn init(
@@ -119,14 +160,7 @@ async fn init(
     backup: Option<&Backup>,
     credentials: Credentials,
 ) -> Result<Report, Failure> {
-    let draw = || getrandom::u64().map_err(|error| anyhow::anyhow!("cannot draw a random number: {error}"));
-    let mut init = match args.cancel {
-        true => Init::cancel(file),
-        false => Init::new(file, backup.map(|it| it.checksum), draw()?)
-            .with_hash_seed(draw()?)
-            .with_users(backup.map(|it| it.users.clone()).unwrap_or_default())
-            .within(allowed_versions(args, file, backup)?),
-    };
+    let mut init = plan(args, file, backup)?;
     let addresses = file.nodes.iter().map(|node| (node.id.clone(), node.client.clone()));
     let mut nodes = Nodes::new(addresses, credentials.clone(), args.wait);
     let outcome = take_steps(&mut init, &mut nodes, backup, args.wait).await.map_err(|error| {
@@ -144,12 +178,15 @@ async fn init(
     let ClusterFile { name, shards, .. } = file;
     match outcome {
         Outcome::Created(id) => {
-            wait_until_serving(file, credentials, backup.is_some(), args.wait)
+            wait_until_serving(file, credentials, args.wait)
                 .await
                 .map_err(|error| not_seen_serving(name, id, &error))?;
             let source = backup.map(|backup| format!(", from {backup}")).unwrap_or_default();
-            let text =
-                format!("Made cluster {name}, with id {id}{source}. All {shards} shards serve.\n{}", how_to_name(id));
+            let role = if args.standby { ", as a standby" } else { "" };
+            let text = format!(
+                "Made cluster {name}, with id {id}{source}{role}. All {shards} shards serve.\n{}",
+                how_to_name(id)
+            );
             let missing = backup.map_or(&[][..], |backup| &backup.missing);
             let json =
                 json!({ "cluster": name, "cluster_id": id.to_string(), "created": true, "missing_shards": missing });
@@ -161,6 +198,9 @@ async fn init(
             "A restore makes a new cluster, on nodes whose data directories are empty. For shards that have lost their \
              quorum, see `edkv recover --from`.",
         ),
+        Outcome::Exists(sealed) if args.standby && args.follow.is_empty() => {
+            refused(existing(&sealed), "`edkv status` shows whether it is a standby, and `edkv follow` makes it one.")
+        }
         Outcome::Exists(sealed) => {
             let id = sealed.values().next().map(ClusterId::to_string);
             let text = format!("Cluster {name}: {}. `edkv status` shows how it is.", existing(&sealed));
@@ -190,6 +230,18 @@ async fn init(
     }
 }
 
+fn plan(args: &Args, file: &ClusterFile, backup: Option<&Backup>) -> Result<Init> {
+    if args.cancel {
+        return Ok(Init::cancel(file));
+    }
+    let draw = || getrandom::u64().map_err(|error| anyhow::anyhow!("cannot draw a random number: {error}"));
+    let init = Init::new(file, backup.map(|it| it.checksum), draw()?)
+        .with_hash_seed(draw()?)
+        .with_users(backup.map(|it| it.users.clone()).unwrap_or_default())
+        .within(allowed_versions(args, file, backup)?);
+    Ok(if args.standby { init.into_standby() } else { init })
+}
+
 fn not_seen_serving(name: &str, id: ClusterId, error: &anyhow::Error) -> Failure {
     let next = match error.is::<LockedOut>() {
         true => "The backup's users are in force. Run `edkv status` with one of their passwords.",
@@ -201,9 +253,10 @@ fn not_seen_serving(name: &str, id: ClusterId, error: &anyhow::Error) -> Failure
 /// The versions at which the cluster may start, given its settings, the backup and `--cluster-version`.
 fn allowed_versions(args: &Args, file: &ClusterFile, backup: Option<&Backup>) -> Result<Versions> {
     let needed = file.settings().version().max(backup.map_or(Version::FIRST, |it| it.version));
+    let needed = if args.standby { needed.max(Version::FOURTH) } else { needed };
     let Some(version) = args.cluster_version else { return Ok(Versions::since(needed)) };
     version.check().context("cannot make that cluster")?;
-    anyhow::ensure!(needed <= version, "the settings or the backup need cluster version {needed}");
+    anyhow::ensure!(needed <= version, "the settings, the backup or --standby need cluster version {needed}");
     Ok(Versions { oldest: version, newest: version })
 }
 
@@ -253,12 +306,7 @@ async fn create(nodes: &mut Nodes, backup: Option<&Backup>, resharder: Resharder
     nodes.send(resharder.finish()).await
 }
 
-async fn wait_until_serving(
-    file: &ClusterFile,
-    credentials: Credentials,
-    is_restored: bool,
-    time_limit: Duration,
-) -> Result<()> {
+async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, time_limit: Duration) -> Result<()> {
     let (mut pause, mut serves_since) = (PAUSE.0, None);
     let waiting = async {
         loop {
@@ -271,10 +319,6 @@ async fn wait_until_serving(
                 return Err(LockedOut(why.clone()).into());
             }
             if let Ok(client) = connected {
-                // A login may lack the right. The cluster's keys are then still guarded, as those of no import.
-                if is_restored {
-                    drop(crate::import::note_restore(&client, READY_GRACE).await);
-                }
                 let cluster_status = ClusterStatus::take(&client, time_limit).await;
                 let serves = cluster_status.groups().all(|group| cluster_status.leader(group).is_some());
                 let has_waited = serves && serves_since.get_or_insert_with(Instant::now).elapsed() >= READY_GRACE;

@@ -6,6 +6,7 @@
 mod clocks;
 pub(crate) mod placement;
 mod progress;
+mod reboot;
 mod removal;
 mod room;
 
@@ -53,8 +54,25 @@ pub(crate) enum Command {
     },
     /// Set how many replica moves one node may take part in at once. 0 pauses rebalancing
     Pace {
-        /// The number of moves. A new cluster starts with 2
+        /// The number of moves. A new cluster starts with 8
         moves: u32,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Show the users that a node knew when it joined a recovered cluster, if they differed from the cluster's
+    ReturnedUsers {
+        /// The node
+        id: String,
+        /// Say that you have made again each change that the cluster lacked. This ends the alert
+        #[arg(long)]
+        acknowledge: bool,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Get ready to reboot a node's machine while another node is down. The systemd unit does this by itself
+    PrepareReboot {
+        /// The node that will reboot
+        id: String,
         #[command(flatten)]
         remote: Remote,
     },
@@ -127,6 +145,11 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             Ok(Some(AdminOp::Replace { old, new: addresses.of(new, known.zone) }))
         }),
         Command::Pace { moves, remote } => Watch { no_wait: true, remote }.submit(AdminOp::Pace(moves)),
+        Command::ReturnedUsers { id, acknowledge, remote } => remote
+            .operate(async |client| crate::recovery::users::review(&client, &id, acknowledge, remote.timeout).await),
+        Command::PrepareReboot { id, remote } => {
+            remote.operate(async |client| reboot::prepare(&client, &id, remote.timeout).await)
+        }
         Command::Progress(watch) => watch.carry_out(async |_| Ok(None)),
         Command::ConfirmClocks(remote) => remote.operate(async |client| clocks::confirm(&client, remote.timeout).await),
     }

@@ -27,7 +27,7 @@ const LEAST_ASKED: usize = 5;
 pub(crate) async fn latest(client: &Client, seeds: &[String], time_limit: Duration) -> Result<Placement, Failure> {
     let mut cluster = PlacementClient::new(client.clone(), time_limit);
     let told = join_all(seeds.iter().map(|seed| cluster.ask_at(seed, read_placement))).await;
-    let has_our_id = |it: &Placement| it.ids.iter().any(|id| Some(id.to_string()) == client.cluster_id());
+    let has_our_id = |it: &Placement| it.all_ids().iter().any(|id| Some(id.to_string()) == client.cluster_id());
     let found = match told.into_iter().flatten().max_by_key(|it| (has_our_id(it), it.version)) {
         Some(found) => found,
         None => cluster.fetch().await?.0,
@@ -46,19 +46,39 @@ pub(crate) struct PlacementClient {
     /// Whether an operation submitted by this client is durable. From then on, no error may be reported as a plain
     /// failure.
     has_submitted: bool,
+    /// See [`Self::outlast_ids`].
+    first_id: Option<u64>,
 }
 
 impl PlacementClient {
     pub(crate) fn new(client: Client, time_limit: Duration) -> Self {
         let addresses = client.nodes().into_iter().map(|node| node.address).collect();
-        Self { client, time_limit, addresses, version: 0, has_submitted: false }
+        Self { client, time_limit, addresses, version: 0, has_submitted: false, first_id: None }
+    }
+
+    /// From now on knows the nodes of the cluster in `placement` by its first id, since a change of role replaces its ids for
+    /// clients.
+    pub(crate) fn outlast_ids(&mut self, placement: &Placement) {
+        self.first_id = Some(placement.first_id().0);
+    }
+
+    /// The same, before any placement has been fetched.
+    pub(crate) fn outlast_ids_at_once(&mut self) {
+        self.first_id = self.client.seed_cluster_id();
+    }
+
+    async fn connection_to(&self, address: &str) -> io::Result<Connection> {
+        let Some(first_id) = self.first_id else { return self.client.connection_to(address).await };
+        let mut node = self.client.connection_to_any_cluster(address).await?;
+        let is_ours = node.cluster_id().await? == Some(first_id);
+        is_ours.then_some(node).ok_or_else(|| io::Error::other("the node is of another cluster"))
     }
 
     /// Sends `op` to the meta group's leader repeatedly, until the operation is durable. It takes effect at most once.
     pub(crate) async fn submit(&mut self, op: &AdminOp) -> Result<(), Failure> {
         let next = match op {
             AdminOp::Finalize { .. } => "Give it again to finish it. Until then, roll no node back.",
-            AdminOp::Split(_) => "Give the command again to finish it.",
+            AdminOp::Split(_) | AdminOp::Role(_) | AdminOp::Region(_) => "Give the command again to finish it.",
             _ => "Give it again to finish it, or the opposite operation to cancel it.",
         };
         let (op, deadline) = (serde_json::to_string(op).expect("it is plain data"), self.deadline());
@@ -69,7 +89,7 @@ impl PlacementClient {
             let attempt = async {
                 let mut node = match kept.take() {
                     Some(node) => node,
-                    None => self.client.connection_to(&self.addresses[0]).await?,
+                    None => self.connection_to(&self.addresses[0]).await?,
                 };
                 let after = match &after {
                     Some(after) => after,
@@ -218,7 +238,7 @@ impl PlacementClient {
         address: &str,
         question: impl AsyncFnOnce(&mut Connection) -> io::Result<T>,
     ) -> io::Result<T> {
-        timeout(NODE_TIMEOUT, async { question(&mut self.client.connection_to(address).await?).await }).await?
+        timeout(NODE_TIMEOUT, async { question(&mut self.connection_to(address).await?).await }).await?
     }
 }
 

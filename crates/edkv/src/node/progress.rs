@@ -43,8 +43,8 @@ struct Progress {
 pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, wait: bool) -> Result<Report, Failure> {
     let style = ProgressStyle::with_template("{bar:24} {elapsed} {wide_msg}").expect("the template is well formed");
     let (bar, mut most, mut moved_at) = (ProgressBar::new(0).with_style(style), 0, Duration::ZERO);
-    let mut newcomer = op.and_then(added_node);
-    let (added, mut was_dead) = (newcomer, None);
+    let added = op.and_then(added_node);
+    let (mut newcomer, mut was_dead, mut homes_aside) = (added, None, HomesAside::default());
     loop {
         let (placement, shards) = cluster.fetch().await?;
         // A shard does not move while it is being split. Its moves are still to come.
@@ -70,8 +70,7 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                 lacks_room = true;
             }
         }
-        let confirmed = progress.confirm_handovers(cluster, &placement, op).await;
-        confirmed.or_else(|refusal| if wait { Err(refusal) } else { Ok(()) })?;
+        progress.confirm_handovers(cluster, &placement, op).await.or_else(|it| if wait { Err(it) } else { Ok(()) })?;
         let silence = dead.map(|NodeEntry { id, client, .. }| {
             format!("{id} does not answer at {client}, so repair has given its replicas to other nodes")
         });
@@ -101,6 +100,7 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         {
             bar.suspend(|| ask_to_start(node));
         }
+        homes_aside.report(&bar, cluster, &placement, op).await;
         if bar.is_hidden() && bar.message() != summary {
             eprintln!("{summary}");
         }
@@ -132,6 +132,31 @@ pub(super) async fn await_start(cluster: &mut PlacementClient, node: &NodeEntry)
 
 fn ask_to_start(NodeEntry { id, client, .. }: &NodeEntry) {
     eprintln!("{id} does not answer at {client}. Start it with `edkv serve --join`.");
+}
+
+/// The homes that `edkv home` waits for in vain, because they have stepped aside.
+#[derive(Default)]
+struct HomesAside {
+    asked_at: Duration,
+    named: BTreeSet<String>,
+}
+
+impl HomesAside {
+    /// Names each of them once.
+    async fn report(&mut self, bar: &ProgressBar, cluster: &PlacementClient, placed: &Placement, op: Option<&AdminOp>) {
+        if !matches!(op, Some(AdminOp::Home { .. })) || bar.elapsed() < self.asked_at + STALLED_AFTER {
+            return;
+        }
+        let (mut homes, rehomed) = (placed.homes(), placed.slots.shards().filter(|&shard| is_rehomed(op, shard)));
+        let homes = BTreeSet::from_iter(rehomed.map(|shard| &homes.node_of(shard).id));
+        for status in cluster.status().await.nodes.iter().filter_map(|node| node.status.as_ref()) {
+            let id = &status.node;
+            if status.aside_for.is_some() && homes.contains(id) && self.named.insert(id.clone()) {
+                bar.suspend(|| eprintln!("{id} has stepped aside until it is well. `edkv status` says why."));
+            }
+        }
+        self.asked_at = bar.elapsed();
+    }
 }
 
 pub(super) fn added_node(op: &AdminOp) -> Option<&NodeEntry> {
@@ -191,6 +216,8 @@ fn undone(placement: &Placement, op: &AdminOp) -> Option<String> {
         AdminOp::Announce(_)
         | AdminOp::Pace(_)
         | AdminOp::Split(_)
+        | AdminOp::Role(_)
+        | AdminOp::Region(_)
         | AdminOp::Users(_)
         | AdminOp::Set { .. }
         | AdminOp::Finalize { .. } => None,
@@ -270,7 +297,7 @@ impl Progress {
             Self { moves_left: 0, handovers_left: 0, .. } => "Finishing.".to_owned(),
             Self { moves_left: 0, handovers_left, .. } => format!("Handovers left: {handovers_left}."),
             Self { moves_left, .. } if !named.is_empty() => format!("Moves left: {moves_left}. Now {named}{more}"),
-            Self { moves_left, pace: 0, .. } => format!("Moves left: {moves_left}. Paused until `edkv node pace 2`."),
+            Self { moves_left, pace: 0, .. } => format!("Moves left: {moves_left}. Paused until `edkv node pace 8`."),
             Self { moves_left, .. } => format!("Moves left: {moves_left}."),
         }
     }

@@ -2,4 +2,5 @@
 
 pub(crate) mod recover;
 mod sources;
+pub(crate) mod users;
 mod wording;

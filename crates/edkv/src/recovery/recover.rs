@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
+use edkv_acl::Users;
 use edkv_client::{Client, Connection, NodeInfo};
 use edkv_cluster::{Node, Placement};
 use edkv_core::bootstrap;
@@ -23,6 +24,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::sources::{self, Files};
+use super::users;
 use super::wording::{explain, name_the_id, report, warning};
 use crate::cluster_status::{ClusterStatus, MAX_ASKING, NODE_TIMEOUT};
 use crate::init::STREAM_IDS_AHEAD;
@@ -43,8 +45,8 @@ pub(crate) struct Args {
     shards: Vec<RangeInclusive<u32>>,
     // Off by default. Brings back a shard that has lost every copy. Off because the shard then has only the backup's
     // keys. Use it when no replica is left. See docs/operations/recovery.md.
-    /// Restore from this backup (a directory, or one shard's file). Applies to --shards, or else to the shards with no
-    /// copy left
+    /// Restore from this backup (a directory, one shard's file, or s3://BUCKET/PREFIX). Applies to --shards, or else to
+    /// the shards with no copy left
     #[arg(long, value_name = "BACKUP", group = "choice")]
     from: Option<PathBuf>,
     // Off by default. Lets a shard that has lost every copy serve again. Off because it gives up the shard's keys. Use
@@ -64,9 +66,19 @@ pub(crate) struct Args {
     /// needs this
     #[arg(long, value_name = "NODES", value_delimiter = ',')]
     give_up: Vec<String>,
+    // Off by default, and not implied by --yes. Lets a script recover a cluster that has users. Off because the list may
+    // lack a revocation. Use it once the list has been checked. See journal/2620-users-are-never-merged.md.
+    /// If the meta group is lost, go on with the users that have survived. A revocation that only the lost nodes knew of
+    /// is undone
+    #[arg(long, conflicts_with = "users")]
+    keep_users: bool,
+    /// If the meta group is lost, go on with the users in this file instead. The command shows the surviving users in the
+    /// same form
+    #[arg(long, value_name = "FILE")]
+    users: Option<PathBuf>,
     // Off by default. Lets a script recover. Off because a recovery may lose synced puts, so somebody should read the
     // plan first. Use it only once that loss is accepted.
-    /// Do not ask for confirmation
+    /// Do not ask for confirmation. This approves no users
     #[arg(long)]
     yes: bool,
     /// How long to wait for the shards to load their keys, and to serve
@@ -94,7 +106,9 @@ struct Shell<'a> {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let backup = args.from.as_deref().map(sources::verify).transpose()?.unwrap_or_default();
+    let local = args.from.as_deref().map(crate::backup::Local::of).transpose()?;
+    let backup = local.as_ref().map(|it| sources::verify(it.path())).transpose()?.unwrap_or_default();
+    let users = args.users.as_deref().map(users::load).transpose()?;
     args.remote.operate(async |client| {
         let placement = placement::latest(&client, &args.remote.addr, args.remote.timeout).await?;
         let files = sources::assign(&backup, &placement)?;
@@ -105,7 +119,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         };
         let shards = args.shards.iter().cloned().flatten().collect();
         let [ruled_out, given_up] = [&args.rule_out, &args.give_up].map(|ids| ids.iter().cloned().collect());
-        let options = Options { shards, source, cluster_id: args.remote.cluster_id, ruled_out, given_up };
+        let options = Options { shards, source, cluster_id: args.remote.cluster_id, ruled_out, given_up, users };
         let given = identify(&client, &args.remote.addr, &placement).await;
         if args.remote.cluster_id.is_none() {
             check_no_other_cluster(&client, &placement, &given).await?;
@@ -294,13 +308,28 @@ impl Environment for Shell<'_> {
             return is_shown;
         }
         eprint!("\nThis cannot be undone. To go ahead, type the cluster's name ({}): ", placement.name);
-        let answer = tokio::task::spawn_blocking(|| io::stdin().lines().next()).await;
-        matches!(answer, Ok(Some(Ok(answer))) if answer.trim() == placement.name)
+        is_typed(&placement.name).await
+    }
+
+    async fn approve_users(&mut self, users: &Users) -> bool {
+        let is_shown = writeln!(io::stderr(), "{}", users::warning(users)).is_ok();
+        let has_decided = self.args.keep_users || self.args.users.is_some();
+        if !is_shown || has_decided || self.args.yes {
+            return is_shown && has_decided;
+        }
+        eprint!("To approve these users, type `keep`: ");
+        is_typed("keep").await
     }
 
     fn backup(&mut self, shard: u32) -> Result<Chunks, String> {
         sources::chunks(&self.files, &self.placement, shard)
     }
+}
+
+/// Whether the operator's next line is `word`.
+async fn is_typed(word: &str) -> bool {
+    let answer = tokio::task::spawn_blocking(|| io::stdin().lines().next()).await;
+    matches!(answer, Ok(Some(Ok(answer))) if answer.trim() == word)
 }
 
 async fn ask(

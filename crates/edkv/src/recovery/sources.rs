@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::Placement;
+use edkv_core::backup::divide;
 use edkv_core::recovery::Chunks;
 use edkv_server::backup::{self, Label, Reader};
 use edkv_store::DurableRule;
@@ -74,14 +75,12 @@ pub(super) fn chunks(files: &Files, placement: &Placement, shard: u32) -> Result
     let (path, label) = files.get(&shard).ok_or_else(|| format!("it does not hold shard {shard}"))?;
     let mut file = Reader::open(path).map_err(|error| error.to_string())?;
     // Another cluster's rule for durable keys could outrank this cluster's.
-    let (slots, keeps_rule) = (placement.slots.slots_of(shard), label.cluster_id == placement.first_id());
+    let (slots, keeps_rule) = (placement.slots.clone(), label.cluster_id == placement.first_id());
     let mut next = move || -> Result<_> {
         let Some(chunk) = file.next_chunk()? else { return Ok(None) };
         let rule = DurableRule::in_chunk(&chunk).filter(|_| keeps_rule);
         let mut kept = rule.map(|rule| rule.to_chunk()).unwrap_or_default();
-        for (_, record) in edkv_store::split_chunk(&chunk)?.filter(|(key, _)| slots.contains(&edkv_wire::slot(key))) {
-            kept.extend_from_slice(record);
-        }
+        kept.extend(divide(&chunk, &slots)?.remove(&shard).unwrap_or_default());
         Ok(Some(kept))
     };
     let chunks = std::iter::from_fn(move || next().map_err(|error| error.to_string()).transpose());

@@ -22,6 +22,10 @@ const WHAT_MAY_BE_LOST: &str = "\
 const FROM_A_BACKUP: &str = "\
 - The restored shards go back to the backup, and the others do not. A write to one of those may outlive an earlier one that is lost.";
 
+const STATE_THE_ROLE: &str = "
+This cluster has been a standby, so the recovered shards take no writes until you state its role. Run `edkv promote` if the \
+application uses it, and `edkv follow` if an import is still to finish.";
+
 const REFOUNDING: &str = "\
 - Changes to the users and settings that only the lost nodes knew of are undone, revocations too. Check `ACL LIST` afterwards.";
 
@@ -33,24 +37,33 @@ const ADOPTING: &str = "\
 An earlier recovery has left these nodes in another cluster. They will join this one, and forget the placement that they have.
 Each saves its keys of the shards shown in its data directory, and is rebuilt. PUTS THAT ONLY THEY CONFIRMED ARE LOST.";
 
-const RETURNED_RULES: &str = "\
-They know of changes that this cluster lacks, which may be revocations. These are made again:";
+const RETURNED_USERS: &str = "\
+The users of this cluster do not change. A node that knows other users saves them, and `edkv status` names that node.";
 
 const ONLY_ADMITTING: &str = "\
 No shard has lost its quorum, and none will change. But some nodes wait with empty disks, and this gives them the cluster's id,
 so that they are rebuilt. If their volumes are only unmounted, mount them instead.";
 
+const KEYS_NOT_TAKEN: &str = "\
+the meta group has not taken the returning nodes' durable keys. Check `edkv status`, finish any upgrade with \
+`edkv upgrade finalize`, and run this again";
+
+const USERS_NOT_APPROVED: &str = "\
+the users have not been approved. If the list above is right, pass `--keep-users`. If not, save it in a file, correct it, \
+and pass `--users FILE`";
+
 pub(super) fn warning(placement: &Placement, plan: &Plan, files: &Files) -> String {
     let (groups, silent) = match plan {
         Plan::Admit => return ONLY_ADMITTING.to_owned(),
-        Plan::Adopt { nodes, rules } => {
+        Plan::Adopt { nodes, durable_keys } => {
             let row = |(node, shards): &(String, Vec<u32>)| match shards.is_empty() {
                 true => vec![node.clone(), "nothing".into()],
                 false => vec![node.clone(), group_names(shards)],
             };
             let mut text = format!("{ADOPTING}\n\n{}", table(&["NODE", "GIVES UP"], nodes.iter().map(row)));
-            if !rules.is_empty() {
-                text += &format!("\n\n{RETURNED_RULES}\n- {}", Vec::from_iter(rules.iter().cloned()).join("\n- "));
+            text += &format!("\n\n{RETURNED_USERS}");
+            for patterns in durable_keys {
+                text += &format!("\nTheir durable keys are added: durable_keys = {:?}.", patterns.as_str());
             }
             return text;
         }
@@ -65,7 +78,7 @@ pub(super) fn warning(placement: &Placement, plan: &Plan, files: &Files) -> Stri
     if groups.iter().any(|planned| planned.source == Source::Backup) {
         text += &format!("\n{FROM_A_BACKUP}");
     }
-    if groups.iter().any(|planned| planned.group == META_GROUP) {
+    if plan.refounds() {
         let (patterns, users) = (placement.settings.durable_keys.as_str(), placement.users.durable_names());
         text += &format!(
             "\n{REFOUNDING}\n  The cluster goes on with durable_keys = {patterns:?}, and the durable users {users:?}."
@@ -134,11 +147,13 @@ pub(super) fn name_the_id(
     let id = placement.latest_id();
     let whose =
         if recovered.is_empty() { "An earlier recovery gave the cluster the id" } else { "The cluster's new id is" };
+    let is_stopped = |shard| edkv_cluster::role::order_for(placement, shard) != placement.settings.role;
+    let stopped = if placement.slots.shards().any(is_stopped) { STATE_THE_ROLE } else { "" };
     (id != placement.first_id() && Some(id) != named).then(|| {
         format!(
             "{whose} {id}. {}\n\
              And put this line at the top of every node's cluster file, so that no machine that missed the recovery can serve:\n\
-             id = \"{id}\"",
+             id = \"{id}\"{stopped}",
             how_to_name(id)
         )
     })
@@ -148,12 +163,14 @@ pub(super) fn explain(
     recovery::Failure { problem, progress }: &recovery::Failure,
     named: Option<ClusterId>,
 ) -> Failure {
-    let Progress { adopted, lost_rules, recovered, pending, .. } = &**progress;
+    let Progress { adopted, lost_keys, recovered, pending, .. } = &**progress;
     let mut next = Vec::new();
     if !adopted.is_empty() {
         next.push(format!("Joined this cluster: {}.", adopted.join(", ")));
     }
-    next.extend(lost_rules.iter().map(|rule| format!("NOT DONE, so do this yourself after the recovery: {rule}.")));
+    next.extend(
+        lost_keys.iter().map(|it| format!("NOT DONE, so set this yourself after the recovery: durable_keys = {it:?}.")),
+    );
     if !recovered.is_empty() {
         next.push(format!("Recovered: {}.", group_names(recovered)));
     }
@@ -214,11 +231,9 @@ fn describe_problem(problem: &Problem) -> String {
             group_names(groups),
             nodes = Vec::from_iter(nodes.iter().cloned()).join(",")
         ),
-        Problem::RulesNotTaken => {
-            "the meta group has not taken the changes of users and settings. Check `edkv status`, \
-            finish any upgrade with `edkv upgrade finalize`, and run this again"
-                .into()
-        }
+        Problem::KeysNotTaken => KEYS_NOT_TAKEN.into(),
+        Problem::UsersNotApproved => USERS_NOT_APPROVED.into(),
+        Problem::UsersNotReplaced(why) => format!("cannot replace the users: {why}"),
         Problem::Superseded(id, node) => format!(
             "another recovery has founded the cluster {id}, which may be serving on {node}. Add the address of \
              {node} to --addr, and pass `--cluster-id {id}`. If that recovery was a mistake, stop its nodes for good, and \

@@ -10,6 +10,22 @@ use super::{Exit, Report};
 pub(crate) struct Failure(pub(super) Report);
 
 impl Failure {
+    /// Adds what the command had done before.
+    pub(crate) fn after(mut self, done: &str) -> Self {
+        self.0.advice = format!("{}\n{done}", self.0.advice);
+        self
+    }
+
+    /// Replaces the advice on what to do next.
+    pub(crate) fn advising(self, next: &str) -> Self {
+        Self::new(self.0.exit, self.0.json["message"].as_str().unwrap_or_default(), next)
+    }
+
+    /// The same, for a command that may have changed something.
+    pub(crate) fn unfinished(self, next: &str) -> Self {
+        Self(Report { exit: Exit::Unknown, ..self.0 }).advising(next)
+    }
+
     pub(crate) fn into_report(self) -> Report {
         self.0
     }
@@ -131,6 +147,7 @@ pub(crate) fn describe_cut(&Loss { epoch, last_index, resume }: &Loss) -> String
     if epoch == 0 {
         return format!(
             "Shard {shard} was restored from a backup, or lost writes in an epoch that it no longer remembers.\n\
+             Or it has been split, and another of the shards that the sync covers may have lost writes.\n\
              Once you have dealt with this, sync from {resume}."
         );
     }

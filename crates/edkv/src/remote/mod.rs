@@ -2,6 +2,7 @@
 
 pub(crate) mod clusters;
 mod failure;
+mod report;
 
 use std::process::ExitCode;
 use std::sync::OnceLock;
@@ -9,10 +10,10 @@ use std::time::Duration;
 
 use edkv_client::{Client, Options};
 use edkv_cluster::ClusterId;
-use serde_json::Value;
 
 use self::clusters::Clusters;
 pub(crate) use self::failure::{Failure, describe_cut, is_forbidden};
+pub(crate) use self::report::{EXIT_CODES, Exit, Report};
 use crate::cluster_status::ClusterStatus;
 use crate::secrets::CredentialFlags;
 use crate::text::print;
@@ -21,33 +22,6 @@ use crate::text::print;
 const SEED_TIMEOUT: Duration = Duration::from_secs(1);
 
 const MIXED_ADDRESSES: &str = "Stop the nodes of the cluster that is not in use, or name the other with --cluster-id.";
-
-/// Shown at the end of `--help`.
-pub(crate) const EXIT_CODES: &str = "\
-Exit codes:
-  0  done
-  1  failed: the message says how far it got
-  2  bad input: nothing changed
-  3  no such key
-  4  lost: a failover or a recovery erased something that was asked about
-  5  unknown: the write or the order may or may not take effect
-  6  unavailable: nothing changed, and it is safe to try again
-  7  (status) every shard serves, but some node is down or not ready, or some copy is missing
-     (top) some node did not answer, and is left out
-     (backup) some shards were saved, and the others are named";
-
-/// See [`EXIT_CODES`].
-#[derive(Clone, Copy)]
-pub(crate) enum Exit {
-    Done = 0,
-    Failed = 1,
-    BadInput = 2,
-    NoSuchKey = 3,
-    Lost = 4,
-    Unknown = 5,
-    Unavailable = 6,
-    Degraded = 7,
-}
 
 /// The flags for connecting to the cluster and for the output format.
 #[derive(clap::Args)]
@@ -69,26 +43,22 @@ pub(crate) struct Remote {
     #[arg(long)]
     pub(crate) json: bool,
     #[command(flatten)]
-    credentials: CredentialFlags,
+    pub(crate) credentials: CredentialFlags,
     /// The options of the first connection.
     #[arg(skip)]
     options: OnceLock<Box<Options>>,
 }
 
-/// A subcommand's result, as text and as JSON.
-pub(crate) struct Report {
-    pub(crate) exit: Exit,
-    /// For stdout: only what a script would want to capture.
-    pub(crate) text: Vec<u8>,
-    /// For stderr: an explanation, and advice on what to do next.
-    pub(crate) advice: String,
-    pub(crate) json: Value,
-}
-
 impl Remote {
-    /// The name of `--user`.
-    pub(crate) fn user(&self) -> Option<&str> {
-        self.credentials.user.as_deref()
+    /// A client of the same cluster as `client`, with connections of its own.
+    pub(crate) async fn connect_again(&self, client: &Client) -> Result<Client, edkv_client::Error> {
+        let options = self.options.get().expect("`client` was made with them");
+        Client::connect_with(&self.addr, Options { cluster_id: client.cluster_id(), ..Options::clone(options) }).await
+    }
+
+    /// The credentials of the first connection.
+    pub(crate) fn loaded_credentials(&self) -> edkv_secure::Credentials {
+        self.options.get().expect("a client was made with them").credentials.clone()
     }
 
     /// Connects, runs `work`, and prints the report. If `--addr` names several clusters and there is no `--cluster-id`, it

@@ -1,6 +1,7 @@
 //! `edkv status`: prints a [`ClusterStatus`] as text and tables.
 
 mod brief;
+mod memory;
 
 use std::process::ExitCode;
 
@@ -10,8 +11,10 @@ use edkv_wire::status::ReplicaStatus;
 use serde::Serialize;
 use serde_json::json;
 
+use self::memory::MemoryUse;
 use crate::cluster_status::{ClusterStatus, Node};
 use crate::remote::{Exit, Remote, Report, line};
+use crate::standby::Roles;
 use crate::text::{key_count, table};
 use crate::upgrade::Upgrade;
 
@@ -23,6 +26,9 @@ pub(crate) struct Args {
     /// List every node and every problem, even in a cluster of over 32 nodes
     #[arg(long)]
     nodes: bool,
+    /// Name the key prefixes that take the most memory, even if no node is nearly full
+    #[arg(long)]
+    memory: bool,
     #[command(flatten)]
     remote: Remote,
 }
@@ -42,16 +48,18 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.remote.observe(async |client| {
         let (client, cluster_status) = args.remote.survey(client).await?;
         let (nodes, cluster, unserved) = (&cluster_status.nodes, cluster_status.cluster(), cluster_status.unlisted_child());
-        let problems = Vec::from_iter(unserved.iter().cloned().chain(cluster_status.problems()));
+        let roles = Roles::of(&cluster_status, client.shard_count());
+        let archives = crate::archive::Archives::of(&cluster_status, client.shard_count());
+        let problems = Vec::from_iter(unserved.iter().cloned().chain(archives.problem()).chain(roles.problem()).chain(roles.problems_of_copies()).chain(cluster_status.problems()));
         let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &cluster_status)).collect();
         let serving = shards.iter().filter(|shard| shard.leader.is_some()).count();
         let ready = nodes.iter().filter(|node| node.is_ready() && node.error.is_none()).count();
         let pending = cluster_status.pending_recoveries();
         let is_whole = cluster_status.leader(META_GROUP).is_some() && shards.iter().all(|shard| shard.is_whole(&cluster_status));
         let has_room = !nodes.iter().any(|node| node.is_disk_full() || node.memory_problem().is_some());
-        let is_settled = pending.is_empty() && !cluster_status.has_pending_admin_op();
+        let is_settled = pending.is_empty() && !cluster_status.has_pending_admin_op() && !roles.is_behind() && archives.problem().is_none();
         let can_restart = !nodes.iter().any(Node::has_unusable_certificate_files);
-        let serves_every_slot = serving == shards.len() && unserved.is_none();
+        let serves_every_slot = serving == shards.len() && unserved.is_none() && !roles.is_stopped();
         let (exit, health) = match (serves_every_slot, ready == nodes.len() && is_whole && has_room && can_restart && is_settled) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
@@ -68,15 +76,18 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 nodes.len()
             ),
         ];
+        parts.extend(archives.summary().or(roles.summary()));
         let is_brief = nodes.len() > brief::MOST_NODES && !args.nodes;
         parts.push(if is_brief { brief::nodes(nodes) } else { node_table(nodes.iter()) });
         let upgrade = Upgrade::of(&cluster_status);
         parts.extend(upgrade.is_under_way().then(|| upgrade.summary()));
+        let memory = MemoryUse::of_fullest(&client, nodes, args.memory).await;
+        parts.extend(memory.as_ref().map(MemoryUse::summary));
         parts.extend(args.shards.then(|| shard_table(&shards)));
         let shown = if is_brief { &brief::problems(&problems, nodes) } else { &problems };
         parts.extend((!shown.is_empty()).then(|| shown.join("\n")));
         let json =
-            json!({ "cluster": cluster, "cluster_id": id, "cluster_version": upgrade.version, "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_admin_op": cluster_status.has_pending_admin_op(), "repairs": cluster_status.repairs(), "problems": problems });
+            json!({ "cluster": cluster, "cluster_id": id, "cluster_version": upgrade.version, "role": roles.name(), "lag_ms": roles.lag_ms(), "archive": archives.written, "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_admin_op": cluster_status.has_pending_admin_op(), "repairs": cluster_status.repairs(), "memory": memory, "problems": problems });
         Ok(Report { exit, text: line(parts.join("\n\n")), advice: String::new(), json })
     })
 }

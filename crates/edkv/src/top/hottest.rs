@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use edkv_client::{Client, NodeInfo};
 use edkv_wire::hot::{Hot, HotClient, HotKey, HotSlot, Load};
-use futures_util::{StreamExt, stream};
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 
-use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
+use crate::cluster_status::ask_each;
 use crate::text::table;
 
 /// Each list has the most commands first.
@@ -55,12 +54,7 @@ impl List {
 impl Hottest {
     /// Asks `nodes`, and keeps `count` of each kind.
     pub(super) async fn take(client: &Client, nodes: &[NodeInfo], count: usize, timeout: Duration) -> Self {
-        let ask = async |node: &NodeInfo| {
-            let asking = async { client.connection_to(&node.address).await?.hot(count).await };
-            let answer = tokio::time::timeout(timeout.min(NODE_TIMEOUT), asking).await;
-            (node.id.clone(), answer.unwrap_or_else(|late| Err(late.into())))
-        };
-        Self::merge(stream::iter(nodes).map(ask).buffer_unordered(MAX_ASKING).collect().await, count)
+        Self::merge(ask_each(client, nodes, timeout, async |node| node.hot(count).await).await, count)
     }
 
     pub(super) fn merge(answers: BTreeMap<String, io::Result<Hot>>, count: usize) -> Self {
@@ -83,10 +77,6 @@ impl Hottest {
             nodes: rank(all.nodes, usize::MAX, |row| row.node.clone(), |it| it),
             ..all
         }
-    }
-
-    pub(super) fn has_any_answer(&self) -> bool {
-        !self.nodes.is_empty()
     }
 
     /// Each node's commands a second.

@@ -54,15 +54,10 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 }
 
 async fn report(client: &Client, args: &Args) -> Report {
-    let hottest = Hottest::take(client, &client.nodes(), args.count.into(), args.remote.timeout).await;
-    let exit = match (hottest.unanswered.is_empty(), hottest.has_any_answer()) {
-        (true, _) => Exit::Done,
-        (false, true) => Exit::Degraded,
-        (false, false) => Exit::Unavailable,
-    };
-    let advice = Vec::from_iter(hottest.unanswered.iter().map(|(node, why)| format!("{node} is left out: {why}")));
+    let nodes = client.nodes();
+    let hottest = Hottest::take(client, &nodes, args.count.into(), args.remote.timeout).await;
     let json = serde_json::to_value(&hottest).expect("it is plain data");
-    Report { exit, text: hottest.text().into_bytes(), advice: advice.join("\n"), json }
+    Report::of_survey(hottest.text().into_bytes(), json, nodes.len(), &hottest.unanswered)
 }
 
 async fn watch(client: &Client, args: &Args, publisher: &mpsc::SyncSender<Figures>) -> io::Result<()> {

@@ -62,6 +62,8 @@ struct OpenLoop {
     /// When the warm-up begins.
     start: Instant,
     immediate: InFlight<Sent>,
+    /// Whether the thread has fallen a whole timeout behind, and has yet to make up half of that.
+    is_skipping: bool,
 }
 
 /// Sends this thread's share of the traffic, whose warm-up begins at `start`, and waits for the last answer.
@@ -72,7 +74,7 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
     let mut schedule = Schedule::new(&load, generator.index);
     let searchers = (generator.index..load.workload.dispatch.flat_out.unwrap_or(0)).step_by(load.generators());
     let searchers: Vec<_> = searchers.map(|it| spawn_local(search_flat_out(generator.clone(), it, start))).collect();
-    let mut open_loop = OpenLoop { generator, start, immediate: InFlight::new() };
+    let mut open_loop = OpenLoop { generator, start, immediate: InFlight::new(), is_skipping: false };
     let max_starts = MAX_STARTS_PER_TURN.max(MAX_STARTS_PER_CLIENT * load.clients_per_generator());
     let mut next_turn = schedule.next_due();
     while let Some(turn) = next_turn {
@@ -127,7 +129,9 @@ impl OpenLoop {
         let key = &generator.load.keys.all[request.key];
         let refuse =
             |reason| record(generator, Ended { request, started_at: now, outcome: Err(Miss::refused(reason)) }, now);
-        if now - request.due > generator.load.workload.timeout {
+        // A thread that stayed a timeout behind would send only requests that are bound to time out.
+        self.is_skipping = now - request.due > generator.load.workload.timeout / if self.is_skipping { 2 } else { 1 };
+        if self.is_skipping {
             refuse("the generator fell behind");
         } else if self.in_flight() >= MAX_IN_FLIGHT {
             refuse("too many in flight");

@@ -108,6 +108,7 @@ impl Race {
             shards: self.shards,
             replicas: setting.replicas,
             has_relay: false,
+            has_fault_library: false,
             threads: Threads::NodesChoice,
             secure: setting.is_secure,
             cores: cores.chunks(self.node_cores.into()).map(<[_]>::to_vec).collect(),

@@ -11,7 +11,7 @@ use std::{env, fs};
 
 use anyhow::{Context, bail, ensure};
 use edkv_cluster::{AdminOp, Timing};
-use edkv_lab::{Cluster, Relay, Rtt, Threads, wait_for};
+use edkv_lab::{Cluster, Relay, Rtt, Threads, WireFlags, wait_for};
 
 pub use self::event::Event;
 pub(crate) use self::meter::Meter;
@@ -46,6 +46,9 @@ pub struct Setup {
     /// The round trip between zones: one value, or a range
     #[arg(long, default_value = "4-8ms")]
     pub rtt: Rtt,
+    /// Whether edkv's nodes exchange real packets.
+    #[command(flatten)]
+    pub wire: WireFlags,
     /// edkv's lease. A lease shorter than the default is set online. For a longer lease, the heartbeat is an eighth of
     /// the lease
     #[arg(long, value_parser = edkv_cluster::parse_duration)]
@@ -72,7 +75,7 @@ pub struct Setup {
     #[arg(long, value_enum)]
     pub event: Option<Event>,
     /// A chain of faults for edkv, such as 10s:die:a0,25s:return:a0,40s:crash:b. Each step is a time, then crash, die,
-    /// stop, restart or return, and then a node or a zone
+    /// stop, restart, return, throttle, loss=2%, delay=50ms, narrow=2MB or heal, and then a node or a zone. A loss implies --wire
     #[arg(long, value_delimiter = ',', value_name = "STEPS", conflicts_with = "event")]
     pub faults: Vec<Step>,
     /// With --event repair, how long the node is dead before repair begins [default: as in a cluster file]
@@ -125,9 +128,11 @@ impl Setup {
             nodes_per_zone: self.nodes_per_zone,
             spares_per_zone: usize::from(self.event == Some(Event::Drain) && target == Target::Edkv),
             rtt: self.rtt,
+            wire: self.wire.wire(self.faults.iter().any(Step::needs_wire))?.filter(|_| target == Target::Edkv),
             leader_zones: self.leader_zones.clone(),
             timing: long_lease.map(|lease| Timing { lease, heartbeat: lease / 8 }).unwrap_or_default(),
             threads: self.threads.map_or(default_threads, Threads::Each),
+            has_fault_library: self.event.is_some(),
             secure: self.secure && target == Target::Edkv,
             ..edkv_lab::Options::new(self.server.clone().map_or_else(env::current_exe, Ok)?)
         };

@@ -32,6 +32,13 @@ fn healthy(sector_bytes: Option<u16>) -> (MemDisk, MemDisk, State) {
             batch.begin_checkpoint(group, 1);
             batch.finish_checkpoint(group, 1, writer.finish().unwrap());
         }
+        // Group 0 took its base at step 6, when it had two items.
+        if let (12, Some(base)) = (step, log.base(group)) {
+            let mut writer = log.checkpoints().create_increment(group, 2, base).unwrap();
+            items[2..].iter().for_each(|item| writer.write(item).unwrap());
+            batch.begin_checkpoint(group, 2);
+            batch.finish_increment(group, 2, writer.finish().unwrap(), base);
+        }
         items.push(vec![step; step.into()]);
         batch.record(group, |bytes| bytes.extend(&items[items.len() - 1]));
         batch.begin_checkpoint(9, step.into());

@@ -316,7 +316,12 @@ impl Node {
 
         let mut command = self.command("sh");
         command.args(["-c", LAUNCHER, "edkv-lab"]);
-        self.preload_into(&mut command)?;
+        if options.has_fault_library {
+            self.preload_into(&mut command)?;
+        }
+        if let Some(wire) = &self.fixture.wire {
+            command.args(wire.enter(self.addresses, self.fixture.reaper.group())?);
+        }
         if options.low_priority {
             command.args(["nice", "-n", "19"]);
         }
@@ -362,7 +367,9 @@ impl Node {
         let mut others = Vec::from_iter(self.fixture.entries().into_iter().zip(&addresses.nodes));
         others.retain(|(entry, _)| entry.id != self.id);
         let is_running = |(entry, at): &(NodeEntry, &Addresses)| {
-            options.secure && dir.join(&entry.id).join("owner").exists() && TcpStream::connect(at.listen_peer).is_ok()
+            // A peer address on the wire cannot be dialled from here.
+            let listens = || options.wire.is_some() || TcpStream::connect(at.listen_peer).is_ok();
+            options.secure && dir.join(&entry.id).join("owner").exists() && listens()
         };
         let mut are_named = Vec::from_iter(others.iter().map(is_running));
         if options.secure && !are_named.contains(&true) {

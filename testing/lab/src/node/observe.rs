@@ -115,6 +115,11 @@ impl Node {
         Ok(self.status_field("VmHWM:")?.parse::<u64>()? << 10)
     }
 
+    /// The resident memory of the node's process without the program's code, in bytes.
+    pub fn anonymous_memory(&self) -> Result<u64> {
+        Ok(self.status_field("RssAnon:")?.parse::<u64>()? << 10)
+    }
+
     /// Whether the node's process has a handler for `signal`.
     pub(super) fn handles(&self, signal: Signal) -> Result<bool> {
         Ok(u64::from_str_radix(&self.status_field("SigCgt:")?, 16)? >> (signal.as_raw() - 1) & 1 == 1)

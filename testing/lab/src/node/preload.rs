@@ -9,12 +9,13 @@ use std::process::{self, Command};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use edkv_log::{RealDisk, TempFile};
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 
 use super::Node;
 
+const LIBRARY_BYTES: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
 const CLOCK_OFFSET: &str = "clock-offset-seconds";
 const LOST_TIME: &str = "lost-seconds";
 const SLEW: &str = "slewed-seconds";
@@ -22,7 +23,7 @@ const SLEW: &str = "slewed-seconds";
 /// The library is kept in a memfd, since the lab's directories may be mounted `noexec`.
 static LIBRARY: LazyLock<File> = LazyLock::new(|| {
     let mut file = File::from(memfd_create("edkv-lab-preload", MemfdFlags::CLOEXEC).expect("Linux has memfd_create"));
-    file.write_all(include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"))).expect("the library fits in memory");
+    file.write_all(LIBRARY_BYTES).expect("the library fits in memory");
     file
 });
 
@@ -70,6 +71,7 @@ impl Node {
 
     /// The node maps this file into memory, so the file must be changed in place.
     fn clock_file(&self, name: &str) -> Result<File> {
+        self.require_library()?;
         fs::create_dir_all(self.faults_dir())?;
         let path = self.faults_dir().join(name);
         let file = File::options().create(true).truncate(false).write(true).open(path)?;
@@ -102,14 +104,33 @@ impl Node {
     /// Gives `command` this node's faults, such as its wrong clock.
     pub fn preload_into(&self, command: &mut Command) -> Result<()> {
         self.clock_file(CLOCK_OFFSET).and(self.clock_file(LOST_TIME)).and(self.clock_file(SLEW))?;
-        command.env("LD_PRELOAD", format!("/proc/{}/fd/{}", process::id(), LIBRARY.as_raw_fd()));
+        command.env("LD_PRELOAD", self.library_path()?);
         command.env("EDKV_LAB_FAULTS", self.faults_dir());
         Ok(())
     }
 
+    /// A node on the wire is in another user namespace, from which this process's descriptors cannot be opened.
+    fn library_path(&self) -> Result<PathBuf> {
+        if self.fixture.wire.is_none() {
+            return Ok(format!("/proc/{}/fd/{}", process::id(), LIBRARY.as_raw_fd()).into());
+        }
+        let path = self.fixture.temporary_dir.join(format!("{}.preload.so", self.id));
+        if !path.exists() {
+            fs::create_dir_all(&self.fixture.temporary_dir)?;
+            fs::write(&path, LIBRARY_BYTES)?;
+        }
+        Ok(path)
+    }
+
     /// The node never reads half of the file.
     fn write_fault(&self, name: &str, text: &str) -> Result<()> {
+        self.require_library()?;
         Ok(TempFile::new(name).write(&RealDisk::create(self.faults_dir())?, text.as_bytes())?)
+    }
+
+    fn require_library(&self) -> Result<()> {
+        ensure!(self.fixture.options.has_fault_library, "this fault needs the option `has_fault_library`");
+        Ok(())
     }
 
     fn faults_dir(&self) -> PathBuf {

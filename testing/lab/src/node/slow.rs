@@ -23,6 +23,15 @@ pub struct Slowness {
     pub congestion: Congestion,
 }
 
+impl Slowness {
+    /// Stopped for 30 ms in every 100, as by a quota on the processor. The links are sound.
+    pub const THROTTLED: Self = Self {
+        frozen_for: Duration::from_millis(30),
+        running_for: Duration::from_millis(70),
+        congestion: Congestion { extra_delay: Duration::ZERO, bytes_per_second: None },
+    };
+}
+
 impl Default for Slowness {
     /// Too slow to keep up with a heavy load, but fast enough to answer within the default lease.
     fn default() -> Self {

@@ -96,7 +96,11 @@ impl Relay {
     /// Listens at `address`, and forwards connections along `route`. Returns the address, with the real port if the
     /// port was 0.
     pub fn listen(&self, address: SocketAddr, route: Route) -> io::Result<SocketAddr> {
-        let listener = TcpListener::bind(address)?;
+        self.adopt(TcpListener::bind(address)?, route)
+    }
+
+    /// As [`Relay::listen`], with a socket that already listens.
+    pub(crate) fn adopt(&self, listener: TcpListener, route: Route) -> io::Result<SocketAddr> {
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         self.acceptor.send(acceptor::Instruction::Listen(mio::net::TcpListener::from_std(listener), route));
@@ -111,7 +115,10 @@ impl Relay {
     /// Changes the network, as in `relay.change(|network| network.isolate(&["a"]))`. The change applies to every
     /// connection by the time this returns.
     pub fn change(&self, change: impl FnOnce(&mut Network)) {
-        change(&mut self.network.write());
+        let mut network = self.network.write();
+        change(&mut network);
+        network.changes += 1;
+        drop(network);
         let (done, all_done) = mpsc::sync_channel(0);
         for worker in &self.workers {
             worker.send(worker::Instruction::Reconsider(done.clone()));
@@ -170,7 +177,7 @@ fn spawn<T: Send + 'static>(
 }
 
 /// Polls, and treats `EINTR` as an empty result.
-fn wait(poll: &mut Poll, events: &mut mio::Events, timeout: Option<Duration>) -> io::Result<()> {
+pub(crate) fn wait(poll: &mut Poll, events: &mut mio::Events, timeout: Option<Duration>) -> io::Result<()> {
     match poll.poll(events, timeout) {
         Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
         result => result,

@@ -9,9 +9,10 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use parking_lot::{Mutex, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +88,10 @@ impl RelayPool {
 
     pub(crate) fn network(&self) -> RwLockReadGuard<'_, Network> {
         self.own.network()
+    }
+
+    pub(crate) fn shared_network(&self) -> Arc<RwLock<Network>> {
+        self.own.network.clone()
     }
 
     /// As [`Relay::change`].

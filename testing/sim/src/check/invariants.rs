@@ -78,9 +78,9 @@ impl Invariants {
     pub(crate) fn has_missed_removal(&self, replica: &Replica, former: NodeId) -> bool {
         let Some((index, then)) = self.last_votes.get(&former) else { return false };
         let member = self.durable.membership().member(replica.id());
-        member.is_some_and(|member| member.is_voter() && member.is_verified_by(replica.disk_state()))
+        member.is_some_and(|member| member.is_voter() && member.is_verified_by(replica.status().disk_state()))
             && member == then.member(replica.id())
-            && replica.last_flushed() <= *index
+            && replica.log().last_flushed() <= *index
     }
 
     /// Whether the log of `replica` goes past the last vote of `former`, and does not list it as a voter.

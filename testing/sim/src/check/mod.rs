@@ -90,10 +90,15 @@ pub enum Rule {
     Feed,
     /// A Redis library never gets `TRYAGAIN`, and no command overtakes a refused one of its pipeline.
     Order,
+    /// A library's write lands once at most, in its connection's order, never if it was refused, and not after its client has
+    /// left or been told `UNKNOWN`. No pop of a plain key takes a job and ends in `UNKNOWN`.
+    Forwarding,
     /// No transaction commits after its watched key has changed, whichever connection or leader had the watch.
     Watch,
     /// No value of a durable key is lost once any client has been told of it.
     DurableKeys,
+    /// A write with an id is applied once, and each copy of it gets the first reply.
+    Once,
     /// A read from a replica shows a durable state, of a bounded age, and with the write of any receipt that it was given.
     ReplicaReads,
     /// A subscriber gets each publisher's messages at most once and in order, and misses none without a fault.
@@ -106,6 +111,18 @@ pub enum Rule {
     Users,
     /// A split leaves each half with just its own keys, on every disk that has not failed.
     Split,
+    /// A shard takes the writes of one writer at a time, and no import undoes a client's write.
+    Roles,
+    /// A standby's shard holds just what was durable in its source at some position, which only ever advances.
+    Copy,
+    /// Under `durability remote`, the standby has committed all that is confirmed.
+    Remote,
+    /// Under `durability remote`, a primary confirms no write, sync or fate that came after its standby had stopped.
+    Reign,
+    /// Under `durability remote`, a handover leaves no write in doubt.
+    RemoteHandover,
+    /// A planned switchover opens its reign with just the keys that the old primary ended with.
+    Switchover,
     /// The code under test never panics.
     NoPanic,
 }

@@ -37,6 +37,8 @@ pub(crate) struct Answer {
     pub(crate) now_ms: u64,
     /// The highest index that any replica had committed.
     pub(crate) committed: Index,
+    /// Whether a majority needs a voter whose monotonic clock has been wild. A voter carries the shard's time by that clock.
+    pub(crate) may_expire_late: bool,
 }
 
 /// A `Request::Run`, with its answer.
@@ -166,7 +168,7 @@ impl Checker<'_> {
     /// at any time.
     fn check_expiry(&mut self, keys: Keys, excused: u8, &Ran { call, answer, steps, results, receipt }: &Ran) -> u8 {
         let (due, overdue) = (keys.overdue(call.now_ms), keys.overdue(answer.now_ms));
-        let required = if self.has_wrong_wall_clocks { 0 } else { due & !excused };
+        let required = if self.has_wrong_wall_clocks || answer.may_expire_late { 0 } else { due & !excused };
         let explains =
             |&expired: &u8| { keys }.run_expiring(steps, receipt.index, call.now_ms, expired).allows(results);
         let subsets_of = |bits: u8| (required..=bits).filter(move |set| set & !bits == 0 && set & required == required);

@@ -30,12 +30,20 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// How long a backup waits for the trails to reach the points.
 const TRAIL_PATIENCE: Duration = Duration::from_secs(4);
 
-/// The write of the key `b` and its position in [`Backups::puts`].
+/// The write of the key `b` and its position in [`Chains::puts`].
 struct Put {
     shard: u32,
     sent_at: Time,
     confirmed_at: Time,
     is_backed_up: bool,
+}
+
+/// The clients, and what they have written.
+#[derive(Default)]
+pub(super) struct Chains {
+    puts: Vec<Put>,
+    /// Each waiting client's node, put and wait.
+    clients: Vec<(MachineId, usize, Wait)>,
 }
 
 /// A snapshot of one shard, and as much of its trail as has been read.
@@ -55,17 +63,17 @@ enum Phase {
 
 /// What the node that takes the points shares with the simulator. Its requests name machines, as node numbers.
 #[derive(Default)]
-struct Mail {
+pub(super) struct Mail {
     now: Time,
     round: u64,
     unsent: Vec<(NodeId, Ask)>,
     replies: Vec<(NodeId, Vec<Receipt>)>,
 }
 
-struct Simulated {
-    mail: Rc<RefCell<Mail>>,
+pub(super) struct Simulated {
+    pub(super) mail: Rc<RefCell<Mail>>,
     /// How late its timeouts are.
-    lateness: Duration,
+    pub(super) lateness: Duration,
 }
 
 struct Request {
@@ -76,15 +84,32 @@ struct Request {
     answering: Option<Answering>,
 }
 
+/// The requests for points that are on their way.
+#[derive(Default)]
+pub(super) struct PointRequests {
+    pub(super) mail: Rc<RefCell<Mail>>,
+    requests: Vec<Request>,
+    /// Whether none is delayed or lost.
+    pub(super) are_prompt: bool,
+}
+
 struct Backups {
-    puts: Vec<Put>,
-    /// Each waiting client's node, put and wait.
-    clients: Vec<(MachineId, usize, Wait)>,
+    chains: Chains,
     copies: BTreeMap<u32, ShardCopy>,
     phase: Phase,
     began: Time,
-    mail: Rc<RefCell<Mail>>,
-    requests: Vec<Request>,
+    points: PointRequests,
+}
+
+impl Chains {
+    pub(super) fn next_key(&self) -> String {
+        format!("b{}", self.puts.len())
+    }
+
+    /// Leaves the next key unwritten, since its `shard` is down.
+    pub(super) fn skip_key(&mut self, shard: u32) {
+        self.puts.push(Put { shard, sent_at: Time::NEVER, confirmed_at: Time::NEVER, is_backed_up: false });
+    }
 }
 
 impl Leaders for Simulated {
@@ -106,8 +131,8 @@ impl Cluster {
         let (replicas, shards) = (self.rng.pick(&[3, 3, 5]), self.rng.u32(2..=5));
         self.lay_out(replicas, shards, 2);
         self.faults = vec![(Fault::Crash, 4), (Fault::Pause, 3), (Fault::Partition, 6), (Fault::Reboot, 1)];
-        let (puts, clients, copies, mail, requests) = Default::default();
-        let mut backups = Backups { puts, clients, copies, phase: Phase::Copying, began: self.now, mail, requests };
+        let (chains, copies, points) = Default::default();
+        let mut backups = Backups { chains, copies, phase: Phase::Copying, began: self.now, points };
         let faults_in_a_thousand = self.rng.pick(&[2, 8, 20]);
         for _ in 0..FAULT_TICKS {
             if let Some(placement) = self.placement() {
@@ -115,7 +140,8 @@ impl Cluster {
                 if self.rng.u32(..1_000) < faults_in_a_thousand {
                     self.inject_fault();
                 }
-                self.write_in_turn(&mut backups);
+                let shard = self.rng.u32(..self.file.shards);
+                self.write_in_turn(&mut backups.chains, shard);
                 self.back_up(&mut backups);
             } else {
                 self.operate();
@@ -123,8 +149,14 @@ impl Cluster {
             self.tick();
         }
         self.heal();
-        for (number, put) in backups.puts.iter().enumerate().filter(|(_, put)| put.is_backed_up) {
-            let is_lost = matches!(self.run(put.shard, &format!("get b{number}")), Some((_, None, _)));
+        self.check_none_is_lost(&backups.chains, |_, written_to| written_to);
+    }
+
+    /// `shard_of` is given a key and the shard that it was written to, and returns the shard that has it now.
+    pub(super) fn check_none_is_lost(&mut self, chains: &Chains, shard_of: impl Fn(String, u32) -> u32) {
+        for (number, put) in chains.puts.iter().enumerate().filter(|(_, put)| put.is_backed_up) {
+            let shard = shard_of(format!("b{number}"), put.shard);
+            let is_lost = matches!(self.run(shard, &format!("get b{number}")), Some((_, None, _)));
             self.violations.require(!is_lost, Rule::Backup, || format!("a backup has b{number}, which was lost"));
         }
     }
@@ -135,6 +167,10 @@ impl Cluster {
             self.op = Some(self.draw_move(placement));
         }
         self.give_admin_op();
+        self.drop_retained_now_and_then();
+    }
+
+    pub(super) fn drop_retained_now_and_then(&mut self) {
         let shard = self.rng.u32(..self.file.shards);
         if let Some(node) = self.rng.percent(10).then(|| self.leader(shard)).flatten() {
             let short = Budget { retained: Some(0), ..Budget::default() };
@@ -142,8 +178,8 @@ impl Cluster {
         }
     }
 
-    fn write_in_turn(&mut self, Backups { puts, clients, .. }: &mut Backups) {
-        let (shard, number) = (self.rng.u32(..self.file.shards), puts.len());
+    pub(super) fn write_in_turn(&mut self, Chains { puts, clients }: &mut Chains, shard: u32) {
+        let number = puts.len();
         if clients.len() < CLIENTS
             && let Some((id, _, receipt)) = self.run(shard, &format!("incrby b{number} 1"))
         {
@@ -166,8 +202,7 @@ impl Cluster {
             let changes = copy.trail.read();
             changes.map(|it| (copy.writes.extend(it.writes), copy.through = it.through)).is_ok()
         });
-        backups.mail.borrow_mut().now = self.now;
-        self.answer_requests(backups);
+        self.answer_requests(&mut backups.points);
         match &mut backups.phase {
             Phase::Copying if backups.copies.len() < self.file.shards as usize => self.copy_a_shard(backups),
             Phase::Copying => backups.phase = self.begin_to_take_points(backups),
@@ -211,18 +246,21 @@ impl Cluster {
             }
         }
         let (lateness, may_lack_shards) = (self.rng.pick(&[Duration::ZERO, PATIENCE]), self.rng.bool());
-        let mut leaders = Simulated { mail: backups.mail.clone(), lateness };
+        let mut leaders = Simulated { mail: backups.points.mail.clone(), lateness };
         Phase::TakingPoints(Box::pin(async move {
             take_points(&mut leaders, shards.into_iter().collect(), may_lack_shards, PATIENCE).await
         }))
     }
 
-    fn answer_requests(&mut self, Backups { mail, requests, .. }: &mut Backups) {
+    pub(super) fn answer_requests(&mut self, PointRequests { mail, requests, are_prompt }: &mut PointRequests) {
         let mail = &mut *mail.borrow_mut();
+        mail.now = self.now;
         for (to, ask) in mail.unsent.drain(..) {
             let longest = self.rng.pick(&[TICK, TICK, TICK, 10 * TICK, PATIENCE]);
             let (to, arrival) = (to.0 as MachineId, self.now + self.rng.up_to(longest));
-            requests.extend(self.rng.percent(98).then_some(Request {
+            let is_prompt = self.is_healed || *are_prompt;
+            let arrival = if is_prompt { self.now } else { arrival };
+            requests.extend((is_prompt || self.rng.percent(98)).then_some(Request {
                 to,
                 round: mail.round,
                 arrival,
@@ -244,16 +282,31 @@ impl Cluster {
     }
 
     /// Checks the backup of the shards whose copies have reached their points.
-    fn check_backup(&mut self, Backups { puts, copies, began, .. }: &mut Backups, points: &[Receipt]) {
-        let keys_at = |point: &Receipt| Some((point.shard, copies.get(&point.shard)?.keys_at(point.index)));
-        let keys: BTreeMap<u32, Vec<usize>> = points.iter().filter_map(keys_at).collect();
+    fn check_backup(&mut self, Backups { chains, copies, began, .. }: &mut Backups, points: &[Receipt]) {
+        let keys_of = |point: &Receipt| {
+            copies.get(&point.shard).map(|copy| (point.shard, keys_at(&copy.chunks, &copy.writes, point.index)))
+        };
+        let keys: BTreeMap<u32, Vec<usize>> = points.iter().filter_map(keys_of).collect();
         if keys.len() == self.file.shards as usize {
             self.stats.count(Count::Backups);
         }
+        self.check_moment(chains, *began, &keys, |_, written_to| written_to);
+    }
+
+    /// Checks that the `keys` of some shards are one moment, no earlier than `began`. `shard_of` is given a key and the shard
+    /// that it was written to, and returns the shard that has it in the backup.
+    pub(super) fn check_moment(
+        &mut self,
+        Chains { puts, .. }: &mut Chains,
+        began: Time,
+        keys: &BTreeMap<u32, Vec<usize>>,
+        shard_of: impl Fn(String, u32) -> u32,
+    ) {
         keys.values().flatten().for_each(|&number| puts[number].is_backed_up = true);
-        let moment = keys.values().flatten().map(|&number| puts[number].sent_at).fold(*began, Time::max);
+        let moment = keys.values().flatten().map(|&number| puts[number].sent_at).fold(began, Time::max);
         for (number, put) in puts.iter().enumerate().filter(|(_, put)| put.confirmed_at < moment) {
-            let is_missing = keys.get(&put.shard).is_some_and(|keys| keys.binary_search(&number).is_err());
+            let shard = shard_of(format!("b{number}"), put.shard);
+            let is_missing = keys.get(&shard).is_some_and(|keys| keys.binary_search(&number).is_err());
             self.violations.require(!is_missing, Rule::Backup, || {
                 format!(
                     "a backup reaches {moment:?}, and lacks b{number}, which was confirmed at {:?}",
@@ -264,18 +317,16 @@ impl Cluster {
     }
 }
 
-impl ShardCopy {
-    /// The numbers of the puts that the copy has as of `index`, sorted.
-    fn keys_at(&self, index: u64) -> Vec<usize> {
-        let (mut patch, writes) = (Patch::new(0), self.writes.iter().take_while(|write| write.index <= index));
-        writes.clone().try_for_each(|write| patch.note(&write.effect)).expect("a store wrote it");
-        let mut chunks = Vec::from_iter(self.chunks.iter().map(|chunk| patch.sift(chunk).expect("a store wrote it")));
-        writes.clone().try_for_each(|write| patch.apply(&write.effect)).expect("a store wrote it");
-        chunks.extend(chunks_of(patch.finish()));
-        let keys = chunks.iter().flat_map(|chunk| edkv_store::split_chunk(chunk).expect("a store wrote it"));
-        let mut numbers =
-            Vec::from_iter(keys.filter_map(|(key, _)| str::from_utf8(key.strip_prefix(b"b")?).ok()?.parse().ok()));
-        numbers.sort_unstable();
-        numbers
-    }
+/// The numbers of the puts that a snapshot and its later `writes` have as of `index`, sorted.
+pub(super) fn keys_at(chunks: &[Vec<u8>], writes: &[Write], index: u64) -> Vec<usize> {
+    let (mut patch, writes) = (Patch::new(0), writes.iter().take_while(|write| write.index <= index));
+    writes.clone().try_for_each(|write| patch.note(&write.effect)).expect("a store wrote it");
+    let mut chunks = Vec::from_iter(chunks.iter().map(|chunk| patch.sift(chunk).expect("a store wrote it")));
+    writes.clone().try_for_each(|write| patch.apply(&write.effect)).expect("a store wrote it");
+    chunks.extend(chunks_of(patch.finish()));
+    let keys = chunks.iter().flat_map(|chunk| edkv_store::split_chunk(chunk).expect("a store wrote it"));
+    let mut numbers =
+        Vec::from_iter(keys.filter_map(|(key, _)| str::from_utf8(key.strip_prefix(b"b")?).ok()?.parse().ok()));
+    numbers.sort_unstable();
+    numbers
 }

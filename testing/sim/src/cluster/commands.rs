@@ -208,6 +208,10 @@ impl Environment for Simulated {
         true
     }
 
+    async fn approve_users(&mut self, _: &edkv_acl::Users) -> bool {
+        true
+    }
+
     fn backup(&mut self, shard: u32) -> Result<Chunks, String> {
         let chunks = self.record.borrow().backup.chunks.get(shard as usize).cloned().ok_or("no such shard")?;
         Ok(Box::new(chunks.into_iter().map(Ok)))
@@ -219,6 +223,7 @@ impl Cluster {
         self.trace(format_args!("COMMAND init, {} shards, backup {}", self.file.shards, backup.is_some()));
         let checksum = backup.as_ref().map(|backup| backup.keys.len() as u32);
         let init = Init::new(&self.file, checksum, self.rng.u64(..));
+        let init = if self.starts_as_standby { init.into_standby() } else { init };
         let record = RunState { is_init: true, backup: backup.unwrap_or_default(), ..RunState::default() };
         self.spawn(record, async |environment| Ending::Init(environment.init(init).await));
     }

@@ -59,7 +59,7 @@ struct Library {
 impl Step {
     fn commands(self, key: &str) -> Vec<String> {
         let commands: &[&str] = match self {
-            Self::Burst => &["SET # 1", "GET #", "ED.SET # 2", "ED.MARK #", "INCR #", "GET #"],
+            Self::Burst => &["SET # 1", "GET #", "ED.SET # 2", "ED.MARK # WHOLE", "INCR #", "GET #"],
             Self::Watch => &["WATCH #"],
             Self::Rival => &["ED.SET # rival DURABLE"],
             Self::Runaway => &[

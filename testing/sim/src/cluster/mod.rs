@@ -10,23 +10,30 @@
 //! seeds automatic repair is on, and `repair` then runs a trial of it. `rewind`, `relapse`, `rivals`, `backups` and `libraries` are other ways to play the
 //! same cluster, and `splits` adds splits to some of those.
 
+mod archive;
 mod audit;
+mod backup_command;
+mod backup_host;
 mod backups;
 mod brokers;
 mod clients;
 mod commands;
 mod durable_keys;
 mod faults;
+mod forwarding;
 mod healing;
 mod histories;
 mod libraries;
+mod lines;
 mod machine;
 mod network;
 mod operator;
 mod process;
 mod push;
+pub(crate) mod regions;
 mod relapse;
 mod repair;
+mod repeats;
 mod replica_reads;
 mod rewind;
 mod rivals;
@@ -34,6 +41,7 @@ mod sessions;
 mod split_syncs;
 mod split_trials;
 mod splits;
+mod standbys;
 mod users;
 mod witnessing;
 
@@ -96,6 +104,10 @@ struct Cluster {
     audit: Option<Audit>,
     /// Without witnesses, old disks go undetected, as they do when no reachable node has heard of their later state.
     has_witnesses: bool,
+    /// False in a run whose own clients must be the only writers.
+    has_usual_clients: bool,
+    /// Whether `edkv init` gets `--standby`.
+    starts_as_standby: bool,
     is_healed: bool,
     /// Set if shards split during the run.
     splitter: Option<splits::Splitter>,
@@ -135,12 +147,28 @@ pub(crate) fn run_backups(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats)
     judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_backups)
 }
 
+pub(crate) fn run_archive(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_archive)
+}
+
+pub(crate) fn run_backup_command(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_backup_command)
+}
+
 pub(crate) fn run_libraries(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
     judge(Cluster::new(Rng::with_seed(seed), is_traced), |cluster| cluster.play_libraries(None))
 }
 
+pub(crate) fn run_forwarding(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_forwarding)
+}
+
 pub(crate) fn run_durable_keys(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
     judge(Cluster::new(Rng::with_seed(seed), is_traced), |cluster| cluster.play_libraries(Some(Default::default())))
+}
+
+pub(crate) fn run_repeats(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_repeats)
 }
 
 pub(crate) fn run_replica_reads(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
@@ -164,6 +192,10 @@ pub(crate) fn run_splits(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) 
 
 pub(crate) fn run_split_syncs(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
     judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_split_syncs)
+}
+
+pub(crate) fn run_standbys(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_standbys)
 }
 
 pub(crate) fn run_split_trials(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
@@ -207,7 +239,9 @@ impl Cluster {
             repair_after: None,
             balance: Default::default(),
             write_off_after: None,
+            volume_rollbacks: Default::default(),
             replica_max_age: edkv_cluster::Settings::usual_replica_max_age(),
+            step_aside: Default::default(),
             durable_keys: Default::default(),
             feed_keys: Default::default(),
             notify_keyspace_events: Default::default(),
@@ -234,6 +268,8 @@ impl Cluster {
             backup: None,
             audit: None,
             has_witnesses: false,
+            has_usual_clients: true,
+            starts_as_standby: false,
             is_healed: false,
             splitter: None,
             violations: Violations::default(),
@@ -280,7 +316,9 @@ impl Cluster {
         self.watch_histories();
         self.watch_logs();
         self.watch_zones();
-        self.be_a_client();
+        if self.has_usual_clients {
+            self.be_a_client();
+        }
     }
 
     fn node(&self, id: MachineId) -> Option<&Node> {

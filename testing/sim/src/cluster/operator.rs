@@ -121,11 +121,23 @@ impl Cluster {
         }
         let is_split = self.members().any(|(_, node)| node.placement().cluster_id != placement.cluster_id);
         if is_split || placement.group_numbers().any(|group| self.quorum_status(group).is_stuck()) {
-            let has_no_copy = |shard| self.statuses(shard).iter().all(|(_, it)| !is_a_copy(placement, it));
+            let has_no_copy = |shard| {
+                let is_whole = |name| !self.has_only_a_half(placement, name, shard);
+                !self.statuses(shard).iter().any(|&(name, ref it)| is_a_copy(placement, it) && is_whole(name))
+            };
             let must_choose = placement.slots.shards().any(has_no_copy) && self.rng.percent(80);
             let source = if must_choose { self.choose_a_source(placement) } else { Source::Replica };
             self.start_recover(placement.clone(), Options { source, ..self.established.clone() });
         }
+    }
+
+    /// Whether the replica of `shard` on node `name` has split, and neither `placement` nor that node has the child.
+    fn has_only_a_half(&self, placement: &Placement, name: &str, shard: u32) -> bool {
+        self.awake().filter(|&(id, _)| self.machines[id].name == name).any(|(_, node)| {
+            let is_gone = |child| !placement.has_group(child) && node.with_shard(child, |_| ()).is_none();
+            let splits = node.with_shard(shard, |it| it.splits().to_vec()).unwrap_or_default();
+            splits.iter().any(|split| split.parent == shard && is_gone(split.child))
+        })
     }
 
     /// Establishes what a refused recovery asks for, so that the next one can go on.

@@ -70,6 +70,7 @@ pub(super) struct Node {
     pub(super) scripts: Scripts,
     pub(super) hub: Arc<Hub>,
     pub(super) censuses: Censuses,
+    pub(super) switchboard: super::lines::Switchboard,
 }
 
 impl Process {
@@ -105,6 +106,7 @@ impl Process {
             scripts: Scripts::new(Clocks::FROZEN, time.0),
             hub: Hub::new(time.0),
             censuses: Censuses::default(),
+            switchboard: Default::default(),
         };
         node.inform_broker();
         node.desk.load_successor(disk).expect("a read succeeds");
@@ -155,6 +157,7 @@ impl Process {
             Frame::Errand(Letter::Answer(_, Answer::Failed)) => {}
             Frame::Served(_)
             | Frame::Paced(_)
+            | Frame::Bundling(_)
             | Frame::Addresses { .. }
             | Frame::Watchwords(_)
             | Frame::ClusterVersion(_)
@@ -183,6 +186,7 @@ impl Process {
         let leases = self.grants.take().into_iter().chain(control.review(self.node.now(), state).0);
         frames.extend(leases.map(|(to, message)| (to, Frame::Lease(message))));
         for (&shard, replica) in shards.iter_mut() {
+            crate::control::spend_spare_time(replica, self.node.now());
             if control.rests_until(replica, self.node.time.get()).is_some() {
                 continue;
             }
@@ -228,7 +232,8 @@ impl Process {
     pub(super) fn advance_checkpoint(&mut self, rng: &mut Rng) -> bool {
         let Some((group, mut checkpoint)) = self.checkpoint.take() else {
             let group = rng.choice(self.node.shards.borrow().keys().copied());
-            self.checkpoint = group.and_then(|it| Some((it, self.node.with_shard(it, Shard::begin_checkpoint)??)));
+            let begin = |group| self.node.with_shard(group, |it| it.begin_checkpoint_after(self.log.base(group)));
+            self.checkpoint = group.and_then(|it| Some((it, begin(it)??)));
             return false;
         };
         checkpoint.write(&self.log.checkpoints()).expect("the disk works");

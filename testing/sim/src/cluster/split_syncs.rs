@@ -122,7 +122,8 @@ impl Cluster {
         let shard = self.slots_for_a_client()?.shard_of_key(&key);
         let (id, node) = self.serving(shard).next()?;
         let mut connection = Connection::open(node);
-        connection.send(&[biller.start.map_or(format!("ED.MARK {key}"), |it| format!("ED.SYNC {key} {}", it.receipt))]);
+        connection
+            .send(&[biller.start.map_or(format!("ED.MARK {key} WHOLE"), |it| format!("ED.SYNC {key} {}", it.receipt))]);
         Some(Asked { machine: (id, node.started_at), connection, sent: self.now })
     }
 

@@ -155,7 +155,7 @@ impl Cluster {
         let has_entry = |cluster: &Self| {
             let node = cluster.node(leader)?;
             node.with_shard(PARENT, |it| {
-                !it.splits().is_empty() || it.replica().uncommitted().writes().any(Decision::is_in)
+                !it.splits().is_empty() || it.replica().log().uncommitted().writes().any(Decision::is_in)
             })
         };
         self.tick_until(3 * SECOND, |it| has_entry(it) == Some(true));

@@ -59,7 +59,7 @@ impl Splitter {
 }
 
 fn is_amid_a_split(shard: &Shard) -> bool {
-    shard.is_lending() || shard.replica().uncommitted().writes().any(Decision::is_in)
+    shard.is_lending() || shard.replica().log().uncommitted().writes().any(Decision::is_in)
 }
 
 impl Cluster {
@@ -220,7 +220,7 @@ impl Cluster {
                 let has_moved = moved.contains(&(child, node.id().0));
                 let is_excused =
                     has_moved || last_losses.get(&id) >= ordered_at.get(&(placement.cluster_id, split.order));
-                if shard.replica().disk_state().status.has_lost_data() && !is_excused {
+                if shard.replica().status().disk_state().status.has_lost_data() && !is_excused {
                     fault =
                         Some(format!("{} lacks the keys of shard {child}, on a sound disk", self.machines[id].name));
                 }

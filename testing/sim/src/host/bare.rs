@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use ed_raft::{
-    Barrier, BarrierState, Change, Config, Fate, LinkTests, Message, NodeId, Receipt, Refusal, Replica, SnapshotMeta,
+    Barrier, BarrierState, Change, Config, Fate, LinkChecks, Message, NodeId, Receipt, Refusal, Replica, SnapshotMeta,
     Stored, SyncError, Term, Time, WriteId,
 };
 use fastrand::Rng;
@@ -19,7 +19,7 @@ use crate::world::Traced;
 
 pub(crate) struct Bare {
     replica: Replica,
-    link_tests: LinkTests,
+    link_checks: LinkChecks,
     committed: Keys,
     /// The state that clients see, and the term that the state belongs to.
     speculative: Option<(Term, Keys)>,
@@ -67,7 +67,7 @@ impl Host for Bare {
             flushing: (0, WriteId(0)),
             on_disk: WriteId(0),
             messages: Vec::new(),
-            link_tests: LinkTests::default(),
+            link_checks: LinkChecks::default(),
         }
     }
 
@@ -81,7 +81,7 @@ impl Host for Bare {
     }
 
     fn receive(&mut self, from: NodeId, packet: Packet, io: &mut Io<Packet>) {
-        self.replica.note_received(io.received[from.0 as usize]);
+        self.replica.hints().note_received(io.received[from.0 as usize]);
         match packet {
             Packet::Message(message) => self.replica.step(io.now, message),
             Packet::Snapshot(snapshot) => {
@@ -108,7 +108,11 @@ impl Host for Bare {
 
     fn hand_over(&mut self, _: usize, successor: NodeId, io: &mut Io<Packet>) {
         // Most attempts are correctly refused.
-        let _ = self.replica.hand_over(io.now, successor);
+        let _ = self.replica.succession().hand_over(io.now, successor);
+    }
+
+    fn prepare_reboot(&mut self, machine: NodeId, io: &mut Io<Packet>) {
+        self.replica.prepare_reboot(io.now, machine);
     }
 
     fn configure(&mut self, config: Config) {
@@ -116,7 +120,7 @@ impl Host for Bare {
     }
 
     fn retire(&mut self, io: &mut Io<Packet>) {
-        self.replica.retire();
+        self.replica.succession().retire();
         if io.rng.bool() {
             self.replica.step_down(io.now);
         }
@@ -144,9 +148,9 @@ impl Host for Bare {
     }
 
     fn work(&mut self, io: &mut Io<Packet>) {
-        self.replica.note_inflow(io.now, |peer| io.received[peer.0 as usize]);
+        self.replica.hints().note_inflow(io.now, |peer| io.received[peer.0 as usize]);
         self.replica.tick(io.now);
-        self.replica.test_links(io.now, &mut self.link_tests);
+        self.replica.hints().check_links(io.now, &mut self.link_checks);
         self.replica.poll_messages(io.now, &mut self.messages);
         io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));
         self.apply_committed();
@@ -223,7 +227,7 @@ impl Bare {
     }
 
     fn apply_committed(&mut self) {
-        for (index, data) in self.replica.unapplied() {
+        for (index, data) in self.replica.log().unapplied() {
             let (steps, now_ms, gone): (Vec<Step>, u64, u8) = postcard::from_bytes(data).expect("entries decode");
             self.committed.remove(gone);
             self.committed.run(&steps, index, now_ms);
@@ -233,12 +237,13 @@ impl Bare {
 
     fn send_snapshots(&mut self, io: &mut Io<Packet>) {
         for (to, _) in self.transfers.extract_if(.., |(_, limit)| *limit <= io.now) {
-            if self.replica.is_awaiting_snapshot(to) {
-                self.replica.abandon_snapshot(to);
+            if self.replica.peers().is_awaiting_snapshot(to) {
+                self.replica.catch_up().abandon_snapshot(to);
             }
         }
-        for to in self.replica.snapshots_wanted(io.now) {
-            let snapshot_meta = self.replica.begin_snapshot(to, size_of::<Keys>() as u64).expect("it was wanted");
+        for to in self.replica.peers().snapshots_wanted(io.now) {
+            let snapshot_meta =
+                self.replica.catch_up().begin_snapshot(to, size_of::<Keys>() as u64).expect("it was wanted");
             io.packets.push((to, Packet::Snapshot(Box::new((snapshot_meta, self.committed)))));
             self.transfers.retain(|&(other, _)| other != to);
             self.transfers.push((to, io.now + self.replica.config().lease));

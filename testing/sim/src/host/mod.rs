@@ -54,6 +54,8 @@ pub(crate) trait Host: Sized {
     fn request(&mut self, ticket: Ticket, request: &Request, io: &mut Io<Self::Packet>);
     /// Asks for leadership to be transferred to `successor`.
     fn hand_over(&mut self, shard: usize, successor: NodeId, io: &mut Io<Self::Packet>);
+    /// Says that `machine` is about to reboot. Every host is told.
+    fn prepare_reboot(&mut self, machine: NodeId, io: &mut Io<Self::Packet>);
     /// Applies new timings.
     fn configure(&mut self, config: Config);
     /// Warns that the process will be stopped. The second warning is the last.

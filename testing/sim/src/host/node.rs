@@ -19,14 +19,14 @@ use edkv_core::replica::{
     PeerMessage, Shard, SnapshotChunk, Start, Throttled, Usage, Wait, WallTime, Zones,
 };
 use edkv_core::stopping::Stopping;
-use edkv_log::{Batch, Log, Maintenance, Options, Space};
+use edkv_log::{Batch, Log, Maintenance, Options, Space, StateSize};
 use fastrand::Rng;
 
 use super::commands::{self, Connection};
 use super::node_disk::NodeDisk;
 use super::{Exit, Host, Io, Keeper, Placed, Ticket, entry_bytes, seeds};
 use crate::Count;
-use crate::control::Control;
+use crate::control::{Control, spend_spare_time};
 use crate::model::{Reply, Request, Step};
 use crate::rng::RngExt;
 use crate::scenario::Scenario;
@@ -195,7 +195,7 @@ impl Host for Node {
         let resources = self.resources;
         let (shard, connection) = &mut self.shards[ticket.shard];
         shard.catch_up();
-        if shard.replica().is_asleep() {
+        if shard.replica().status().is_asleep() {
             io.stats.count(Count::SleepingCalls);
             resources.give_to(shard);
         }
@@ -229,6 +229,13 @@ impl Host for Node {
 
     fn hand_over(&mut self, shard: usize, successor: NodeId, _: &mut Io<Packet>) {
         self.shards[shard].0.set_home(successor);
+    }
+
+    fn prepare_reboot(&mut self, machine: NodeId, io: &mut Io<Packet>) {
+        for (shard, _) in self.shards.iter_mut().filter(|(shard, _)| shard.replica().id() == machine) {
+            shard.catch_up();
+            shard.prepare_reboot(io.clocks());
+        }
     }
 
     fn configure(&mut self, config: Config) {
@@ -325,6 +332,7 @@ impl Host for Node {
         self.resources = resources;
         self.deadline = self.deadline.min(self.send_heartbeats(io));
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
+            spend_spare_time(shard, io.clocks());
             if let Some(due) = self.control.rests_until(shard, io.now) {
                 self.deadline = self.deadline.min(due);
                 continue;
@@ -502,8 +510,12 @@ impl Node {
 
     fn review_space(&mut self, io: &mut Io<Packet>) {
         let shards = &self.shards;
-        let size_of =
-            |group: u32| Some(&shards[group as usize].0).filter(|shard| !shard.is_gone()).map(Shard::state_size);
+        // These shards have so few keys that an increment would seldom be worthwhile at its true size.
+        let understate =
+            |size: StateSize| StateSize { increment: size.increment.map(|(base, it)| (base, it / 8)), ..size };
+        let size_of = |group: u32| {
+            Some(&shards[group as usize].0).filter(|shard| !shard.is_gone()).map(Shard::state_size).map(understate)
+        };
         self.space = self.log.review_space(size_of, io.rng.percent(5)).expect("the disk works").expect("one thread");
         self.space
             .snapshots_to_abandon
@@ -539,13 +551,18 @@ impl Node {
         io.rng.shuffle(&mut self.maintenance);
         self.maintenance.drain(..).try_for_each(Maintenance::run).expect("the disk works");
         if let Some((number, mut checkpoint)) = self.checkpoint.take() {
+            let checkpoint_is_increment = checkpoint.is_increment();
             found_room(checkpoint.write(&self.log.checkpoints()), io);
             if !self.shards[number].0.finish_checkpoint(&checkpoint) {
                 checkpoint.discard(&self.log.checkpoints());
             }
             io.stats.count(Count::Checkpoints);
-        } else if let Some(number) = self.space.checkpoints_due.first().map(|&group| group as usize) {
-            self.checkpoint = self.shards[number].0.begin_checkpoint().map(|checkpoint| (number, checkpoint));
+            if checkpoint_is_increment {
+                io.stats.count(Count::Increments);
+            }
+        } else if let Some(group) = self.space.checkpoints_due.first().or(self.space.checkpoints_wanted.first()) {
+            let (number, base) = (*group as usize, self.space.bases.get(group).copied());
+            self.checkpoint = self.shards[number].0.begin_checkpoint_after(base).map(|checkpoint| (number, checkpoint));
         }
     }
 }
@@ -615,6 +632,9 @@ impl fmt::Display for Packet {
             PeerMessage::ChunksStored { chunks, .. } => write!(f, "has stored {chunks} chunks of a snapshot"),
             PeerMessage::MarkQuery(query) => write!(f, "{query:?}"),
             PeerMessage::MarkAnswer(answer) => write!(f, "{answer:?}"),
+            PeerMessage::Ack(ack) => write!(f, "{ack:?}"),
+            PeerMessage::RebootRequest(_) => write!(f, "asks to reboot"),
+            PeerMessage::RebootAck(_) => write!(f, "permits the reboot"),
             PeerMessage::GcRequest => write!(f, "asks to go"),
             PeerMessage::GcAck(gc_ack) => write!(f, "{gc_ack:?}"),
         }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use ed_raft::Time;
+use edkv_cluster::StepAside;
 use fastrand::Rng;
 
 use super::clients::Kind;
 use super::network::Rate;
+use super::node::Signs;
 
 pub(super) const GREEDY_BYTES: usize = 1 << 20;
 
@@ -16,8 +18,10 @@ pub enum Scenario {
     /// A zone is lost from machines of 21 nodes, and for 2 s after the failover one of the others passes 7,000 packets a second.
     /// Clients do not back off.
     Stall,
-    /// A zone is lost and returns, while one of the others passes 12,000 packets a second.
+    /// A zone is lost and returns, while one of the others passes 12,000 packets a second. No node may step aside.
     ZoneLoss,
+    /// The same, and the nodes of that machine may step aside.
+    SickZoneLoss,
     /// A zone returns to machines of 21 nodes whose links are nearly full of bytes.
     ZoneReturn,
     /// Like `zone-return`, with empty disks.
@@ -26,6 +30,8 @@ pub enum Scenario {
     LopsidedReturn,
     /// The same with one node in each zone. Not yet handled well.
     LopsidedNodeReturn,
+    /// One of three nodes with 1,024 replicas each returns after 4 s. Its peers' cores have little room.
+    ManyShardsReturn,
     /// For 12 s, both followers' links carry a quarter of the load.
     NarrowLinks,
     /// One follower's disk takes 1.5 s to flush, and the other nodes have hiccups of 50 ms.
@@ -121,6 +127,10 @@ pub(super) enum Change {
     Receiving(Rate),
     /// What it sends to other zones takes this much longer to arrive.
     Detour(Duration),
+    /// The same for what other zones send to it.
+    DetourInbound(Duration),
+    /// What its kernel reports from now on.
+    Shows(Signs),
     /// What each of its nodes' processors gets through, and the part of a core that other programs take.
     Processor(Rate, f32),
     /// It becomes the home of every shard.
@@ -147,6 +157,7 @@ pub(super) struct Plan {
     pub(super) value_bytes: u64,
     pub(super) clients: Vec<Workload>,
     pub(super) clients_back_off: bool,
+    pub(super) step_aside: StepAside,
     /// The most bytes that one connection has in the network, like TCP's window. The rest waits at the sender.
     pub(super) window_bytes: u64,
     /// Each change, with its time in milliseconds and its zone.
@@ -200,6 +211,7 @@ impl Plan {
             value_bytes,
             clients,
             clients_back_off: true,
+            step_aside: StepAside::default(),
             window_bytes: 256 << 10,
             changes,
             measured,
@@ -293,6 +305,13 @@ impl Plan {
         Self { shards: 2, ..Self::one_leader(2000, measured, changes) }
     }
 
+    fn many_shards_return() -> Self {
+        let core = |zone| (0, zone, Change::Processor(Rate { packets: 50_000, ..megabytes(60) }, 0.0));
+        let changes = (0..3).map(core).chain([(2000, 0, Change::Isolate), (6000, 0, Change::Return)]);
+        let plan = Self::one_leader(40_000, (6000, 14_000), changes.collect());
+        Self { home_zones: 3, shards: 1024, value_bytes: 250, ..plan }
+    }
+
     fn distant_return() -> Self {
         let detours = (0..3).map(|zone| (1000, zone, Change::Detour(Duration::from_millis(50))));
         let changes = detours.chain([(2000, 0, Change::Isolate), (4000, 0, Change::Return)]);
@@ -351,6 +370,7 @@ impl Scenario {
         let ms = Duration::from_millis;
         let tunnel = Rate { packets: 38_000, ..megabytes(1000) };
         let slowed = |at, packets| [Sending, Receiving].map(|queue| (at, 1, queue(Rate { packets, ..tunnel })));
+        let zone_loss = [[(2000, 2, Isolate), (5000, 2, Return)], slowed(2000, 12_000)].concat();
         let zone_return = |change| {
             let changes = vec![(2000, 2, Isolate), (5000, 2, change), (5000, 2, Return)];
             Plan { keys: 4000, ..Plan::crowded(megabytes(33), (5000, 20_000), changes) }
@@ -366,10 +386,8 @@ impl Scenario {
                 let changes = [&[(2000, 2, Isolate)][..], &slowed(2500, 7_000), &slowed(4500, tunnel.packets)].concat();
                 Plan { clients_back_off: false, ..Plan::crowded(tunnel, (2000, 7000), changes) }
             }
-            Self::ZoneLoss => {
-                let changes = [[(2000, 2, Isolate), (5000, 2, Return)], slowed(2000, 12_000)].concat();
-                Plan::crowded(tunnel, (2000, 20_000), changes)
-            }
+            Self::ZoneLoss => Plan { step_aside: StepAside::Never, ..Self::SickZoneLoss.plan() },
+            Self::SickZoneLoss => Plan::crowded(tunnel, (2000, 20_000), zone_loss),
             Self::ZoneReturn => zone_return(Return),
             Self::ZoneRebuilt => zone_return(Wipe),
             Self::LopsidedReturn => zone_return(Return).after([(1970, 1, Isolate), (2000, 1, Return)]),
@@ -386,6 +404,7 @@ impl Scenario {
             Self::CatchUpBySnapshot => catch_up(48, Wipe),
             Self::LongerRoute | Self::LongerRoutes => Plan::detoured(self == Self::LongerRoutes),
             Self::LongerWideRoutes => Plan { window_bytes: 1 << 20, ..Plan::detoured(true) },
+            Self::ManyShardsReturn => Plan::many_shards_return(),
             Self::DistantReturn => Plan::distant_return(),
             Self::OverloadEnds => overload_ends(2, 24, (10_000, 16_000)),
             Self::OverloadBarelyEnds => overload_ends(2, 12, (50_000, 56_000)),

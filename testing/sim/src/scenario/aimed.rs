@@ -10,6 +10,31 @@ use crate::rng::RngExt;
 use crate::world::{Fault, Moment, Trial};
 
 impl Scenario {
+    /// Reboots are planned during outages, and old disks are common. Nothing else writes a voter off.
+    pub(crate) fn with_planned_reboots(mut self, seed: u64) -> Self {
+        self = self.with_write_offs(seed);
+        self.faults.push((Fault::PlannedReboot, 12));
+        self.config.write_off_after = Some(self.config.lease * 1000);
+        Self { fault_gap: self.fault_gap.max(self.config.lease * 6), length: self.config.lease * 100, ..self }
+    }
+
+    /// The operator has stated that no disk goes back in time, and machines often reboot.
+    pub(crate) fn with_trusted_disks(mut self) -> Self {
+        self.faults.extend([(Fault::Reboot, 4), (Fault::PowerCut, 1), (Fault::Isolate, 4), (Fault::EmptyDisk, 1)]);
+        self.config.trusts_disks = true;
+        Self { trial: None, ..self }
+    }
+
+    /// The operator takes that statement back, and copies from before then return.
+    pub(crate) fn with_ended_trust(self) -> Self {
+        use Fault::{Distrust, Isolate, OldDisk, PartialPartition, Reboot};
+        let faults = vec![(Distrust, 6), (OldDisk, 9), (Isolate, 4), (PartialPartition, 1), (Reboot, 1)];
+        let (machines, length) = (self.initial_voters, self.config.lease * 60);
+        let scenario =
+            Self { wrong_wall_clocks: Vec::new(), has_small_clock_errors: false, ..self.with_trusted_disks() };
+        Self { faults, machines, fewest_voters: machines, moves: false, length, ..scenario }
+    }
+
     /// No random faults, and each of the aimed trials in turn.
     pub(crate) fn for_aimed_trial(seed: u64) -> Self {
         use Trial::{AllHung, AllNarrow, CutStop, LostSuccessor, ShortAbsences, SlowStop};

@@ -440,7 +440,9 @@ fn draw_config(rng: &mut Rng) -> Config {
         stagger: lease / rng.pick(&[2, 4, 16]),
         preferred: false,
         tie_break: 0,
+        has_short_releases: true,
         write_off_after: None,
+        trusts_disks: false,
         window: Window {
             age: rng.scaled(lease * 2, 3),
             entries: rng.pick(&[1, 4, 16, 50_000]),

@@ -143,13 +143,23 @@ impl<H: Host> World<H> {
             if let (Some(stop), Reply::Ran(_, receipt)) = (stop, &reply) {
                 stop.note_serving(shard, receipt.epoch);
             }
+            let may_expire_late = self.needs_a_wild_clock(id, shard);
             let shard = &mut self.shards[shard];
             if let Reply::Ran(_, receipt) | Reply::Synced(receipt) = reply {
                 shard.receipts.push(receipt);
             }
             let committed = shard.invariants.durable().last().index;
-            shard.answers.push(Answer { call: number, reply, clock, now_ms, committed });
+            shard.answers.push(Answer { call: number, reply, clock, now_ms, committed, may_expire_late });
         }
+    }
+
+    /// Whether a voter's monotonic clock has been wild, and the other voters that run are no majority.
+    fn needs_a_wild_clock(&self, id: NodeId, shard: usize) -> bool {
+        let is_wild = |id: NodeId| self.machines[id].process.as_ref().map(|it| it.has_had_wild_clock);
+        let membership = self.replica(id, shard).filter(|_| H::IS_NODE).map(|it| it.membership());
+        membership.is_some_and(|all| {
+            all.voters().any(|it| is_wild(it.id) == Some(true)) && !all.is_majority(|it| is_wild(it.id) == Some(false))
+        })
     }
 
     fn check_majority(&mut self, id: NodeId, since: Time, request: usize) {

@@ -52,7 +52,7 @@ impl<H: Host> World<H> {
     /// Whether a replica of `id` has recorded a loss, or some log admits a disk of another lineage in its place.
     fn is_superseded(&self, id: NodeId) -> bool {
         (0..self.scenario.shards).any(|shard| {
-            let Some(own) = self.replica(id, shard).map(|replica| replica.disk_state()) else { return false };
+            let Some(own) = self.replica(id, shard).map(|replica| replica.status().disk_state()) else { return false };
             let logs = self.scenario.machines().filter_map(|at| self.replica(at, shard));
             let mut admissions = logs.filter_map(|replica| replica.membership().member(id)?.admission);
             own.status.has_lost_data() || admissions.any(|it| it.incarnation.lineage() != own.incarnation.lineage())
@@ -60,8 +60,9 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn corrupt_disk(&mut self, fault: Fault, id: NodeId) {
-        if self.may_lose_data(id) {
-            let must_show = self.io.rng.bool();
+        let may_hide_loss = self.may_hide_loss();
+        if self.may_lose_data(id) && (may_hide_loss || fault != Fault::OldDisk) {
+            let must_show = self.io.rng.bool() || !may_hide_loss;
             self.lose_data(fault, id, must_show);
             if self.io.rng.percent(30) {
                 self.reboot(id);

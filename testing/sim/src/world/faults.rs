@@ -74,6 +74,10 @@ pub(crate) enum Fault {
     FullThenPowerCut,
     /// The victim loses power, and with it any unflushed mark of its log's end. Its disk is damaged before it starts.
     DamagingReboot,
+    /// Another machine is cut off. The victim prepares for a reboot, and may come back on an old copy of its disk.
+    PlannedReboot,
+    /// The operator takes back the statement that no disk goes back in time.
+    Distrust,
 }
 
 impl Fault {
@@ -109,11 +113,7 @@ impl<H: Host> World<H> {
             Fault::HoldLock => self.hold_lock(id, until),
             Fault::SlowDisk => self.machines[id].slow_until = until,
             Fault::Drift => self.drift(id),
-            Fault::Stop => {
-                self.feed(id, Input::Retire);
-                self.plan_input(self.event_queue.now + span / 4, id, Input::Retire);
-                self.event_queue.plan(self.event_queue.now + span / 2, Event::Stop(id));
-            }
+            Fault::Stop => self.stop_within(id, span),
             Fault::Terminate => self.terminate(id, true),
             Fault::Defect => {
                 let hardware = self.scenario.hardware.expect("only such seeds have this fault");
@@ -161,6 +161,8 @@ impl<H: Host> World<H> {
             Fault::FullThenPowerCut => self.fill_disks_until_power_cut(until),
             Fault::DamagingReboot => self.reboot_with_damage(id),
             Fault::Ambush => self.ambush(shard),
+            Fault::PlannedReboot => self.plan_reboot(id, shard),
+            Fault::Distrust => self.end_trust(),
         }
         if self.scenario.wild_clocks && self.io.rng.bool() {
             self.drift(id);
@@ -168,6 +170,12 @@ impl<H: Host> World<H> {
         if !self.scenario.wrong_wall_clocks.is_empty() && self.io.rng.percent(30) {
             self.set_a_wall_clock();
         }
+    }
+
+    fn stop_within(&mut self, id: NodeId, span: Duration) {
+        self.feed(id, Input::Retire);
+        self.plan_input(self.event_queue.now + span / 4, id, Input::Retire);
+        self.event_queue.plan(self.event_queue.now + span / 2, Event::Stop(id));
     }
 
     /// By how much the next fault, or lease, is longer than usual.

@@ -118,7 +118,7 @@ impl<H: Host> World<H> {
             return true;
         }
         let replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
-        replicas.filter(|replica| replica.suspects_data_loss()).any(|replica| {
+        replicas.filter(|replica| replica.status().suspects_data_loss()).any(|replica| {
             let voters = Vec::from_iter(replica.membership().voters().map(|voter| voter.id));
             self.had_disaster || (self.io.stats.get(Count::Returns) > 0 && self.are_half_lost(&voters))
         })
@@ -139,9 +139,9 @@ impl<H: Host> World<H> {
         durable.history().is_some()
             && durable.membership().members().iter().all(|member| {
                 self.replica(member.id, shard).is_some_and(|replica| {
-                    replica.is_ready(self.clock_of(member.id))
+                    replica.status().is_ready(self.clock_of(member.id))
                         && replica.committed_meta() == durable
-                        && replica.is_applied()
+                        && replica.log().is_applied()
                 })
             })
     }

@@ -26,6 +26,7 @@ pub(super) enum Input<P> {
     /// A revision of a shard's placement.
     SetTarget(usize, usize),
     Configure(Config),
+    PrepareReboot(NodeId),
     Retire,
     Terminate {
         restarts: bool,
@@ -118,6 +119,7 @@ impl<H: Host> World<H> {
                 trace!(self, "n{id} takes up a lease of {:?}", config.lease);
                 host.configure(config);
             }
+            Input::PrepareReboot(machine) => host.prepare_reboot(machine, io),
             Input::Retire => host.retire(io),
             Input::Terminate { restarts } => self.begin_stop(id, restarts),
             Input::Change(shard, change) if host.change(shard, change, io) => {

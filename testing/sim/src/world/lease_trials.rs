@@ -64,7 +64,8 @@ impl World<Node> {
         self.scenario.machines().for_each(|id| self.feed(id, Input::Configure(config.clone())));
         let rest = config.lease * 3 + self.io.rng.up_to(config.lease);
         self.run_for(rest);
-        let leader = self.any_leader(SHARD).filter(|&id| self.replica(id, SHARD).is_some_and(|it| it.is_asleep()))?;
+        let leader =
+            self.any_leader(SHARD).filter(|&id| self.replica(id, SHARD).is_some_and(|it| it.status().is_asleep()))?;
         Some(Sleeper { leader, followers: voters.into_iter().filter(|&id| id != leader).collect(), config })
     }
 

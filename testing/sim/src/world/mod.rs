@@ -21,6 +21,7 @@ mod machine;
 mod moves;
 mod network;
 mod per_machine;
+mod reboots;
 mod recovery;
 mod stops;
 mod traced;
@@ -84,6 +85,8 @@ pub(crate) struct World<H: Host> {
     /// The clients' load during a trial.
     load: Option<Load>,
     had_disaster: bool,
+    /// While the trust in disks is being taken back: an index at which each shard still had it.
+    trusted_at: Option<Vec<ed_raft::Index>>,
     /// How many times a [`Moment`] has triggered faults.
     targeted_faults: u32,
     is_healed: bool,
@@ -144,6 +147,7 @@ impl<H: Host> World<H> {
             replaced: BTreeMap::new(),
             load: None,
             had_disaster: false,
+            trusted_at: None,
             targeted_faults: 0,
             is_healed: false,
             is_traced,

@@ -181,7 +181,7 @@ impl<H: Host> World<H> {
     /// voter.
     pub(super) fn on_deleted(&mut self, id: NodeId, shard: usize) {
         let Some(replica) = self.replica(id, shard) else { return };
-        let (disk_state, had_data) = (replica.disk_state(), replica.committed_meta().history().is_some());
+        let (disk_state, had_data) = (replica.status().disk_state(), replica.committed_meta().history().is_some());
         let member = self.shards[shard].invariants.durable().membership().member(id);
         let is_needed = member.is_some_and(|member| member.is_voter() && member.is_verified_by(disk_state));
         self.violations.require(!is_needed, Rule::Deletion, || format!("n{id} deletes shard {shard}, and is a voter"));
@@ -192,7 +192,7 @@ impl<H: Host> World<H> {
             let mut replicas = whole.filter_map(|other| self.replica(other, shard));
             let is_behind = |it: &&Replica| {
                 self.shards[shard].invariants.has_missed_removal(it, id)
-                    && !(it.is_installing() && self.is_removal_on_disk(it.id(), shard, id))
+                    && !(it.log().is_installing() && self.is_removal_on_disk(it.id(), shard, id))
             };
             let behind = replicas.find(is_behind).map(Replica::id);
             self.violations.require(behind.is_none(), Rule::Deletion, || {

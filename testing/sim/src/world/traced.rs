@@ -55,7 +55,7 @@ impl Display for Traced<'_, Membership> {
 impl Display for Traced<'_, Replica> {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         let replica = self.0;
-        write!(f, "{:?} in term {}, {}, ", replica.role(), replica.term(), Traced(&replica.disk_state()))?;
+        write!(f, "{:?} in term {}, {}, ", replica.role(), replica.term(), Traced(&replica.status().disk_state()))?;
         write!(f, "log to {}, committed to {}, ", Traced(&replica.last()), Traced(&replica.committed_meta().last()))?;
         write!(f, "membership{}", Traced(replica.membership()))
     }

@@ -3,6 +3,7 @@
 //! Among random faults, any loss or outage could be legitimate. In a trial none is. So trials check that planned work
 //! loses nothing, and how soon a shard serves while a fault *persists*.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ed_raft::{Ending, NodeId, Receipt, Term, Time};
@@ -231,7 +232,7 @@ impl<H: Host> World<H> {
     }
 
     /// A majority is healthy. So writes must keep becoming durable, and a degraded machine that has lost leadership to
-    /// a healthy one must not regain it.
+    /// a healthy one must not regain it. A leader whose link is only narrow must first finish its tail, and lose no put.
     fn try_sick_leader(&mut self, shard: usize, leader: NodeId, hardware: Hardware) {
         let is_leader_sick = self.io.rng.percent(85);
         let sick = self.draw_minority(shard, leader, is_leader_sick);
@@ -243,13 +244,15 @@ impl<H: Host> World<H> {
         let until = self.event_queue.now + lease * LONGEST_OUTAGE + self.io.rng.scaled(lease * 128, 2);
         let defect = self.draw_severe_defect(hardware);
         sick.iter().for_each(|&id| self.set_defect(id, defect, until));
-        if self.io.rng.percent(25) {
+        let (skip, restarts) = (self.shards[shard].answers.len(), self.io.rng.percent(25));
+        if restarts {
             // A restart does not cure the defect, but the process forgets what it had learnt about its own health.
             let at = self.event_queue.now + self.io.rng.up_to(until - self.event_queue.now);
             self.event_queue.plan(at, Event::Stop(sick[0]));
         }
 
-        let outage = self.longest_outage(shard, until);
+        let narrow = if matches!(defect, Defect::NarrowLink(_)) { &sick[..] } else { &[] };
+        let outage = self.longest_outage(shard, until, narrow);
         self.violations.require(outage <= lease * LONGEST_OUTAGE, Rule::Outage, || {
             format!("with {defect:?} at {sick:?}, shard {shard} made no write durable for {outage:.1?}; the lease is {lease:?}")
         });
@@ -260,6 +263,13 @@ impl<H: Host> World<H> {
             format!("with {defect:?} at {sick:?}, shard {shard} was led by {leaders:?} in turn")
         });
         self.end_trial();
+        let least = self.link_for_messages(LEAST_MESSAGES_A_LEASE, hardware).bytes.amount_in(lease);
+        if matches!(defect, Defect::NarrowLink(link) if link.bytes.amount_in(lease) >= least) && !restarts {
+            let lost = self.lost_puts(shard, skip).count();
+            self.violations.require(lost == 0, Rule::NeedlessElection, || {
+                format!("with {defect:?} at {sick:?}, shard {shard} lost {lost} puts")
+            });
+        }
     }
 
     /// Every replica is equally slow, so there must be no election.
@@ -269,7 +279,7 @@ impl<H: Host> World<H> {
         let until = self.event_queue.now + self.scenario.config.lease * 40;
         let defect = self.draw_slowness(hardware);
         self.scenario.machines().for_each(|id| self.set_defect(id, defect, until));
-        self.longest_outage(shard, until);
+        self.longest_outage(shard, until, &[]);
         for (shard, term) in terms.into_iter().enumerate() {
             let latest = self.latest_term(shard);
             self.violations.require(latest == term, Rule::NeedlessElection, || {
@@ -320,11 +330,23 @@ impl<H: Host> World<H> {
     }
 
     /// Runs until `until`. Returns the longest that a client would have waited for a put to be accepted and become
-    /// durable.
-    fn longest_outage(&mut self, shard: usize, until: Time) -> Duration {
+    /// durable. The wait for one tail of each leader on a `narrow` link does not count, up to the time that the link needs.
+    fn longest_outage(&mut self, shard: usize, until: Time, narrow: &[NodeId]) -> Duration {
         let (mut since, mut skip, mut longest) =
             (self.event_queue.now, self.shards[shard].receipts.len(), Duration::ZERO);
+        let mut tails = BTreeMap::new();
         while self.event_queue.now < until {
+            let (now, limit) = (self.event_queue.now, self.scenario.config.lease * LONGEST_OUTAGE);
+            for replica in narrow.iter().filter_map(|&id| self.replica(id, shard)).filter(|it| it.leading().is_some()) {
+                let (end, commit) = (replica.log().last_shown(), replica.committed_meta().last().index);
+                // The one tail is what the leader holds when its time is nearly up.
+                if now - since >= limit * 3 / 4 && commit < end {
+                    tails.entry(replica.term()).or_insert_with(|| (end, now + self.time_for_backlog(replica.id())));
+                }
+                if tails.get(&replica.term()).is_some_and(|&(end, due)| commit < end && now < due) {
+                    since = now;
+                }
+            }
             self.run_for((self.scenario.config.lease / 4).min(until - self.event_queue.now));
             longest = longest.max(self.event_queue.now - since);
             let (receipts, durable) = (&self.shards[shard].receipts, self.shards[shard].invariants.durable());
@@ -333,6 +355,15 @@ impl<H: Host> World<H> {
             }
         }
         longest
+    }
+
+    /// How long the narrow link of `id` may take to carry every entry that the machine holds. Entries have half of the link,
+    /// and one that a follower has dropped is sent again.
+    fn time_for_backlog(&self, id: NodeId) -> Duration {
+        let Some((Defect::NarrowLink(link), _)) = self.defect(id) else { return Duration::ZERO };
+        let bytes: u64 =
+            (0..self.scenario.shards).filter_map(|it| self.replica(id, it)).map(|it| it.log().log_bytes()).sum();
+        link.bytes.time_for(bytes * u64::from(self.scenario.machines - 1)) * 4
     }
 
     /// Draws a non-empty minority of the voters, with or without the leader. A group of one or two has no minority.

@@ -55,7 +55,7 @@ impl Seen {
             is_deleted,
             term: replica.term(),
             role: Some(replica.role()),
-            status: Some(replica.disk_state().status),
+            status: Some(replica.status().disk_state().status),
             last: replica.last().index,
             commit: replica.committed_meta().last(),
             is_handing_over: replica.serving(Time::ZERO) == Err(Refusal::HandingOver),
@@ -140,7 +140,7 @@ impl<H: Host> World<H> {
         if seen.commit != before.commit {
             invariants.on_committed(replica, &mut self.violations);
         }
-        if before.status.is_some_and(|status| Some(status) != seen.status) && replica.is_verified() {
+        if before.status.is_some_and(|status| Some(status) != seen.status) && replica.status().is_verified() {
             self.io.stats.count(Count::Admissions);
         }
         if seen.is_deleted && !before.is_deleted {
@@ -196,14 +196,14 @@ impl<H: Host> World<H> {
             let member = shard.invariants.durable().membership().member(id);
             member
                 .zip(self.replica(id, number))
-                .is_some_and(|(member, replica)| member.is_verified_by(replica.disk_state()))
+                .is_some_and(|(member, replica)| member.is_verified_by(replica.status().disk_state()))
         })
     }
 
     /// Whether a machine has returned whose replacement was admitted, or `may_be` once an entry in some log commits.
     pub(super) fn is_replaced(&self, id: NodeId, may_be: bool) -> bool {
         self.shards.iter().enumerate().any(|(number, shard)| {
-            let Some(own) = self.replica(id, number).map(Replica::disk_state) else { return false };
+            let Some(own) = self.replica(id, number).map(|it| it.status().disk_state()) else { return false };
             let Status::Verified(verified_at) = own.status else { return false };
             let logs = self.scenario.machines().filter(|_| may_be).filter_map(|at| self.replica(at, number));
             let memberships = logs.map(Replica::membership).chain([shard.invariants.durable().membership()]);

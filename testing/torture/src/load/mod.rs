@@ -170,9 +170,10 @@ impl Load {
         self.shared.has_splits.store(true, Ordering::Relaxed);
     }
 
-    /// Whether `shard` gets a full share of the load.
-    pub(crate) fn is_busy(&self, shard: u32) -> bool {
-        self.shared.keys.is_busy(shard)
+    /// The shards that get a full share of the load, each with the hash tag of its keys.
+    pub(crate) fn busy_tags(&self) -> impl Iterator<Item = (u32, &str)> {
+        let keys = &self.shared.keys;
+        (0..self.shared.file.shards).filter(|&shard| keys.is_busy(shard)).map(|shard| (shard, keys.tag(shard)))
     }
 
     pub(crate) fn recent_writes(&self) -> &RecentWrites {

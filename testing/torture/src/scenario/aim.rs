@@ -6,10 +6,12 @@
 //! another acknowledgement. If not, the partition is healed and tried again. Every attempt stays in the record, and is
 //! checked like any other fault.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use edkv_lab::{Node, PATIENCE, wait_for};
+use edkv_wire::SlotMap;
 
 use super::Harness;
 use crate::load::AckedWrites;
@@ -55,11 +57,11 @@ impl Harness<'_> {
         self.hold(format!("{} is cut off", node.id()), self.pinned_to(&[node]), time).map(drop)
     }
 
-    /// The busy shards that `node` serves, each with its epoch.
+    /// The load's busy shards whose keys `node` serves, each with the epoch in which it serves them.
     pub(super) fn epochs_served_by(&self, node: &Node) -> Result<Vec<(u32, u64)>> {
-        let replicas = node.status()?.replicas.into_iter();
-        let served = replicas.filter(|replica| replica.serving && self.load.is_busy(replica.shard));
-        Ok(served.map(|replica| (replica.shard, replica.epoch)).collect())
+        let served = node.status()?.replicas.into_iter().filter(|replica| replica.serving);
+        let epochs = served.map(|replica| (replica.shard, replica.epoch)).collect();
+        Ok(epochs_of_tags(self.load.busy_tags(), &node.placement()?.slots, &epochs))
     }
 
     /// Waits until `node` has acknowledged a put, and returns the epochs that the node serves.
@@ -74,5 +76,29 @@ impl Harness<'_> {
             );
             Ok(acked_writes.epochs)
         })
+    }
+}
+
+/// Gives each of the load's shards the epoch of the shard that now has its tag, if that is among `epochs`. After a split,
+/// that may be a shard with another number, another leader and other epochs.
+fn epochs_of_tags<'a>(
+    tags: impl Iterator<Item = (u32, &'a str)>,
+    slots: &SlotMap,
+    epochs: &HashMap<u32, u64>,
+) -> Vec<(u32, u64)> {
+    tags.filter_map(|(shard, tag)| Some((shard, *epochs.get(&slots.shard_of_key(tag))?))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tag_that_a_split_has_moved_takes_the_epoch_of_its_new_shard() {
+        let slots = SlotMap::even(1).split_at(edkv_wire::slot(b"0")).unwrap();
+        let epochs_with =
+            |served: &[(u32, u64)]| epochs_of_tags([(0, "0")].into_iter(), &slots, &served.iter().copied().collect());
+        assert_eq!(epochs_with(&[(0, 7), (1, 8)]), [(0, 8)]);
+        assert_eq!(epochs_with(&[(0, 7)]), []);
     }
 }

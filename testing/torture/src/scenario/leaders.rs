@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::AdminOp;
-use edkv_lab::{Cluster, Flushes, LinkLimit, Node, wait_until};
+use edkv_lab::{Cluster, Congestion, Flushes, LinkLimit, Node, Slowness, wait_until};
 use edkv_wire::key_for_shard;
 
 use super::{Harness, Setup, expect};
@@ -22,7 +22,7 @@ const MEDIUM_WRITERS: usize = 3;
 /// With a healthy majority, writes must resume within this many leases: 3 s by default.
 const LONGEST_OUTAGE: u32 = 15;
 
-pub(super) fn for_slow_handovers(setup: &mut Setup) {
+pub(super) fn with_a_patient_lease(setup: &mut Setup) {
     if setup.busy_machine {
         setup.cluster.timing.lease = Duration::from_secs(1);
     }
@@ -105,10 +105,79 @@ pub(super) fn sick_leader(harness: &mut Harness) -> Result<()> {
     let small = LinkLimit { largest_write: Some(1400), ..LinkLimit::default() };
     let narrow = LinkLimit { bytes_per_second: Some(16 << 10), ..LinkLimit::default() };
     harness.expect(expect::writes_are_lost);
+    // This goes first, so that no earlier fault's loss is reported during it.
+    keep_the_tail(harness, &nodes[0], |node| limit_links(node, narrow))?;
     outlast(harness, &nodes[0], "disk hangs", |node| node.set_flushes(Flushes::Hung))?;
     outlast(harness, &nodes[1], "disk crawls", |node| node.set_flushes(crawl))?;
-    outlast(harness, &nodes[2], "links pass only small packets", |node| limit_links(node, small))?;
-    outlast(harness, &nodes[0], "links are very narrow", |node| limit_links(node, narrow))
+    outlast(harness, &nodes[2], "links pass only small packets", |node| limit_links(node, small))
+}
+
+/// A light load may fit through a bad link, so this sends `node` one large put for each of `shards`.
+fn send_large_puts(cluster: &Cluster, node: &Node, shards: &[u32]) -> Result<impl Sized + use<>> {
+    let (mut connection, value) = (node.connect()?, "x".repeat(LARGE_VALUE_BYTES));
+    for &shard in shards {
+        let key = format!("{{{}}}large", key_for_shard(shard, cluster.file().shards));
+        connection.send(&["SET", &key, &value])?;
+    }
+    Ok(connection)
+}
+
+/// Has `narrow` slow the links of `node` for three times as long as a stuck leader may stay. No put may be lost.
+fn keep_the_tail(harness: &mut Harness, node: &Node, narrow: impl FnOnce(&Node) -> Result<()>) -> Result<()> {
+    let (cluster, led, limit) = (harness.cluster, node.serving()?, harness.lease * LONGEST_OUTAGE);
+    narrow(node)?;
+    let what = format!("{}'s links are very narrow, and then mended", node.id());
+    let span = harness.record_fault(what, WithoutMajority::Nobody, || {
+        let _connection = send_large_puts(cluster, node, &led)?;
+        thread::sleep(limit * 3);
+        cluster.heal();
+        thread::sleep(limit);
+        Ok(())
+    })?;
+    harness.expect(move |report| {
+        let ops = report.record.shards.iter().flatten().filter(|op| span.contains(&op.replied));
+        let losses = ops.filter(|op| matches!(op.outcome, Outcome::Lost(_))).count();
+        Line::new("Very narrow links lose no put", losses == 0, format!("{losses} answers of LOST"))
+    });
+    harness.heal()
+}
+
+fn await_takeover(others: &[&Node], shards: &[u32]) -> Result<()> {
+    wait_until("the other nodes to take over", || {
+        let served = others.iter().map(|other| other.serving()).collect::<Result<Vec<_>>>()?.concat();
+        Ok(shards.iter().all(|shard| served.contains(shard)))
+    })
+}
+
+/// Faults that are too mild to stall a leader. The second of one node is a relapse.
+pub(super) fn sick_node(harness: &mut Harness) -> Result<()> {
+    let (nodes, lease) = (harness.nodes(), harness.lease);
+    let congestion = Congestion { extra_delay: lease / 8, bytes_per_second: None };
+    let stops = Slowness { frozen_for: lease / 5, running_for: lease * 3 / 10, congestion: Congestion::default() };
+    harness.expect(expect::nothing_is_lost);
+    // A node that has only just started takes a long round trip for a sign of its own catching up.
+    thread::sleep(lease * 5);
+    for (node, what, congestion) in [
+        (0, "links are long", Some(congestion)),
+        (1, "process is often stopped", None),
+        (0, "links are long again", Some(congestion)),
+    ] {
+        let (cluster, node) = (harness.cluster, &nodes[node]);
+        let (led, others) = (node.serving()?, harness.all_but(&[node]));
+        harness.record_fault(format!("{}'s {what}", node.id()), WithoutMajority::Nobody, || {
+            match congestion {
+                Some(congestion) => cluster.change_network(|network| network.congest(node.id(), congestion)),
+                None => node.slow(stops)?,
+            }
+            await_takeover(&others, &led)?;
+            ensure!(node.status()?.aside_for.is_some(), "{} has lost its shards, but has not stepped aside", node.id());
+            cluster.change_network(|network| network.congest(node.id(), Congestion::default()));
+            node.resume();
+            Ok(())
+        })?;
+        harness.heal()?;
+    }
+    Ok(())
 }
 
 /// Keeps `fault` in effect until the other nodes have taken over every shard that `node` led, and have kept them for a
@@ -119,16 +188,8 @@ fn outlast(harness: &mut Harness, node: &Node, what: &str, fault: impl FnOnce(&N
     let cluster = harness.cluster;
     fault(node)?;
     let span = harness.record_fault(format!("{}'s {what}", node.id()), WithoutMajority::Nobody, || {
-        // A light load may fit through a bad link, so also send one large put to each shard.
-        let (mut connection, value) = (node.connect()?, "x".repeat(LARGE_VALUE_BYTES));
-        for &shard in &led {
-            let key = format!("{{{}}}large", key_for_shard(shard, cluster.file().shards));
-            connection.send(&["SET", &key, &value])?;
-        }
-        wait_until("the other nodes to take over", || {
-            let served = others.iter().map(|other| other.serving()).collect::<Result<Vec<_>>>()?.concat();
-            Ok(led.iter().all(|shard| served.contains(shard)))
-        })?;
+        let _connection = send_large_puts(cluster, node, &led)?;
+        await_takeover(&others, &led)?;
         let until = Instant::now() + limit;
         while Instant::now() < until {
             let again: Vec<u32> = node.serving()?.into_iter().filter(|shard| led.contains(shard)).collect();
@@ -138,7 +199,7 @@ fn outlast(harness: &mut Harness, node: &Node, what: &str, fault: impl FnOnce(&N
         Ok(())
     })?;
     let limit = (!harness.busy_machine).then_some(limit);
-    let busy = (0..cluster.file().shards).filter(|&shard| harness.load.is_busy(shard)).collect();
+    let busy = harness.load.busy_tags().map(|(shard, _)| shard).collect();
     harness.expect(writes_resume(format!("Writes resume while a leader's {what}"), busy, span, limit));
     node.set_flushes(Flushes::Normal)?;
     harness.heal()

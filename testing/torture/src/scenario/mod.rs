@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use edkv_lab::{Cluster, Previous, Threads};
+use edkv_wire::{Version, Versions};
 
 use self::harness::Harness;
 use crate::load::Workload;
@@ -44,7 +45,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 33] = [
+pub static ALL: [Scenario; 35] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("death-notice", "Nodes are killed, and their watchdogs tell the others", processes::death_notice),
@@ -56,13 +57,24 @@ pub static ALL: [Scenario; 33] = [
     Scenario::new("slow", "One follower is slow, then a majority, and then the leader dies", network::slow)
         .arranged(network::for_slow),
     Scenario::new("slow-handovers", "Stops and handovers, with large values and slow disks", leaders::slow_handovers)
-        .arranged(leaders::for_slow_handovers),
+        .arranged(leaders::with_a_patient_lease),
     Scenario::new(
         "sick-leader",
         "A leader's disk hangs or crawls, or its links fail large packets",
         leaders::sick_leader,
     ),
+    Scenario::new(
+        "sick-node",
+        "A node's links grow long, or it is often stopped, and it steps aside",
+        leaders::sick_node,
+    )
+    .arranged(leaders::with_a_patient_lease),
     Scenario::new("partitions", "One-way and partial partitions", network::partitions),
+    Scenario::new(
+        "sick-zone",
+        "A zone's links turn lossy, slow and narrow, and its node is throttled",
+        network::sick_zone,
+    ),
     Scenario::new("zone-partition", "A zone is cut off along with its clients", network::zone_partition),
     Scenario::new("no-majority", "No majority is left at all", network::no_majority),
     Scenario::new("wrong-clocks", "A minority's wall clocks are hours ahead, and then behind", clocks::wrong),
@@ -135,7 +147,7 @@ impl Setup {
         let cluster = edkv_lab::Options { replicas, rtt, env, ..edkv_lab::Options::new(server) };
         Self {
             cluster,
-            previous: Previous::Pretended,
+            previous: Previous::Pretended(Version::FIRST),
             workload: Workload::FULL,
             period: Duration::from_millis(1500),
             busy_machine: false,
@@ -148,7 +160,7 @@ impl Setup {
             edkv_lab::Options { shards: 16, threads: Threads::Each(2), ..Self::full(server, replicas).cluster };
         Self {
             cluster,
-            previous: Previous::Pretended,
+            previous: Previous::Pretended(Version::FIRST),
             workload: Workload::LIGHT,
             period: Duration::from_millis(400),
             busy_machine: true,
@@ -159,6 +171,11 @@ impl Setup {
     pub fn with_feed(mut self) -> Self {
         self.cluster.feed.keep = 16 << 20;
         self
+    }
+
+    /// Makes the scenarios that upgrade begin one cluster version below the newest, and not at the first.
+    pub fn with_one_version_to_go(self) -> Self {
+        Self { previous: Previous::Pretended(Version(Versions::of_build().newest.0 - 1)), ..self }
     }
 
     /// Adds the clients of lists, sets, streams and scripts.

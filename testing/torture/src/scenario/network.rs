@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use edkv_lab::{Cluster, Congestion, Node, Slowness};
+use edkv_lab::{Cluster, Congestion, Impairment, Node, Slowness};
 
 use super::harness::names;
 use super::{Harness, Setup, expect};
@@ -109,6 +109,30 @@ fn silence(cluster: &Cluster, senders: &[&Node], receivers: &[&Node]) {
             cluster.change_network(|network| network.partition_one_way(from.id(), to.id()));
         }
     }
+}
+
+/// Packets are lost only on a wire.
+pub(super) fn sick_zone(harness: &mut Harness) -> Result<()> {
+    let (cluster, sick, other) = (harness.cluster, &harness.nodes()[0], &harness.nodes()[1]);
+    let (zone, spell) = (sick.zone(), harness.period * 3);
+    let is_possible = |it: &Impairment| !it.needs_wire() || cluster.options().wire.is_some();
+    let (narrow, delay) = (Impairment::Narrow(256_000), Impairment::Delay(Duration::from_millis(50)));
+    for impairment in [Impairment::Loss(20_000), narrow, delay, narrow].into_iter().filter(is_possible) {
+        cluster.impair(zone, impairment)?;
+        harness.hold(format!("The links of zone {zone} have {impairment}"), WithoutMajority::Nobody, spell)?;
+        harness.heal()?;
+    }
+
+    sick.slow(Slowness::THROTTLED)?;
+    harness.hold(format!("{} is throttled", sick.id()), WithoutMajority::Nobody, spell)?;
+    sick.resume();
+    harness.heal()?;
+
+    let Some(loss) = Some(Impairment::Loss(5_000)).filter(is_possible) else { return Ok(()) };
+    cluster.impair(zone, loss)?;
+    harness.hold(format!("The links of zone {zone} have {loss}"), WithoutMajority::Nobody, spell)?;
+    harness.kill(other)?;
+    harness.fail_over_and_revive(other, "is killed meanwhile")
 }
 
 pub(super) fn zone_partition(harness: &mut Harness) -> Result<()> {

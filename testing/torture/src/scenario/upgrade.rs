@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Build, Cluster, Node, wait_for};
 use edkv_wire::resp::Reply;
-use edkv_wire::{ErrorReply, key_for_shard};
+use edkv_wire::{ErrorReply, Version, key_for_shard};
 
 use super::{Harness, expect};
 use crate::record::WithoutMajority;
@@ -12,6 +12,7 @@ use crate::record::WithoutMajority;
 pub(super) fn roll(harness: &mut Harness) -> Result<()> {
     harness.expect(expect::nothing_is_lost);
     harness.expect(expect::no_sync_fails);
+    let version = harness.cluster.current_placement()?.cluster_version;
     for build in [Build::Current, Build::Previous, Build::Current] {
         for node in harness.nodes() {
             let what = format!("{} is sent SIGTERM, to run the {build:?} build", node.id());
@@ -19,7 +20,7 @@ pub(super) fn roll(harness: &mut Harness) -> Result<()> {
             finalize(harness.cluster, false)?;
             node.install(build);
             harness.fail_over_and_revive(node, "is down")?;
-            check_sorted_sets_are_refused(harness.cluster)?;
+            check_it_stays_at(harness.cluster, version)?;
         }
     }
     harness.record_fault("The upgrade is finalized".to_owned(), WithoutMajority::Nobody, || {
@@ -89,7 +90,13 @@ fn check_it_stops(node: &Node) -> Result<()> {
     Ok(())
 }
 
-fn check_sorted_sets_are_refused(cluster: &Cluster) -> Result<()> {
+/// The cluster must still be at `version`, and refuse sorted sets if that version has none.
+fn check_it_stays_at(cluster: &Cluster, version: Version) -> Result<()> {
+    let now = cluster.current_placement()?.cluster_version;
+    ensure!(now == version, "the cluster went from version {version} to {now} before it was finalized");
+    if version >= Version::SECOND {
+        return Ok(());
+    }
     each_shard(cluster, &["ZADD", "1", "a"], |reply| matches!(reply, Reply::Error(ErrorReply::Err(_))))
 }
 

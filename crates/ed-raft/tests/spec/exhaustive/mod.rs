@@ -16,12 +16,25 @@ use self::record::Fact::{
     self, FalseSync, LaterEpochServed, PutLost, Served, SyncFailed, SyncSucceeded, WrongFate, WrongGet,
 };
 use self::world::{Budget, MEMBERS, Move, Neglect, World};
+use crate::group::Group;
+use crate::host::Disk;
 
 /// Threads for each search. Several searches run in parallel.
 const THREADS: usize = 4;
 
-const NOTHING: Budget =
-    Budget { puts: 0, syncs: 0, lapses: 0, ticks: 0, handovers: 0, losses: 0, stalls: 0, restarts: 0, bad_disks: 0 };
+const NOTHING: Budget = Budget {
+    puts: 0,
+    syncs: 0,
+    lapses: 0,
+    ticks: 0,
+    handovers: 0,
+    losses: 0,
+    stalls: 0,
+    restarts: 0,
+    reboots: 0,
+    empty_disks: 0,
+    bad_disks: 0,
+};
 /// Enough for a put and an election, in any order.
 const ELECTION: Budget = Budget { puts: 1, lapses: 1, ticks: 1, ..NOTHING };
 const HANDOVER: Budget = Budget { puts: 1, handovers: 1, ..NOTHING };
@@ -72,6 +85,29 @@ fn trusting_an_old_disk_is_caught() {
     Search::neglecting(Neglect::FreshnessMarker, Budget { bad_disks: 1, ..ELECTION }).catches(WrongFate);
 }
 
+const TRUSTING: &str = "set trusts_disks on, group a b c, wait 100ms, save a b c";
+
+#[test]
+#[ignore = "cargo xtask exhaustive"]
+fn larger_a_failover_among_trusted_disks_with_a_reboot_or_an_empty_disk() {
+    for budget in [Budget { reboots: 1, ..ELECTION }, Budget { empty_disks: 1, ..ELECTION }] {
+        Search::after(TRUSTING, budget).finds(A_LOSS);
+    }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn an_old_disk_that_is_trusted_is_caught() {
+    Search::after(TRUSTING, Budget { bad_disks: 1, ..ELECTION }).catches(WrongFate);
+}
+
+#[test]
+#[ignore = "cargo xtask exhaustive"]
+fn larger_a_failover_with_an_old_disk_from_before_the_trust_ended() {
+    let script = format!("{TRUSTING}, set trusts_disks off, wait 100ms");
+    Search::after(&script, Budget { bad_disks: 1, ..ELECTION }).finds(A_LOSS);
+}
+
 #[test]
 fn a_sync_without_a_barrier_is_caught() {
     Search::neglecting(Neglect::Barrier, Budget { puts: 1, syncs: 1, ..NOTHING }).catches(FalseSync);
@@ -109,18 +145,30 @@ fn larger_a_handover_with_a_sync_and_a_restart() {
 
 struct Search {
     start: World,
+    old_disks: Vec<Disk>,
     neglect: Option<Neglect>,
 }
 
 impl Search {
     /// Starts from a group that has not elected a leader yet.
     fn created(budget: Budget) -> Self {
-        Self { start: World::new(budget, |group| group.create(&MEMBERS)), neglect: None }
+        Self::from(budget, |group| group.create(&MEMBERS))
+    }
+
+    fn from(budget: Budget, start: impl FnOnce(&mut Group)) -> Self {
+        let (start, old_disks) = World::new(budget, start);
+        Self { start, old_disks, neglect: None }
+    }
+
+    /// Starts from the end of a script, whose commands have commas between them.
+    fn after(script: &str, budget: Budget) -> Self {
+        let obey = |group: &mut Group, line: &str| group.obey(&Vec::from_iter(line.split(' '))).expect(line);
+        Self::from(budget, |group| script.split(", ").for_each(|line| drop(obey(group, line))))
     }
 
     /// Starts from a group whose first member is serving.
     fn established(budget: Budget) -> Self {
-        Self { start: World::new(budget, |group| group.establish(&MEMBERS)), neglect: None }
+        Self::from(budget, |group| group.establish(&MEMBERS))
     }
 
     fn neglecting(neglect: Neglect, budget: Budget) -> Self {
@@ -163,7 +211,7 @@ impl Model for Search {
 
     fn next_state(&self, world: &World, next: Move) -> Option<World> {
         let mut world = world.clone();
-        world.make(next, &self.start, self.neglect);
+        world.make(next, &self.old_disks, self.neglect);
         Some(world)
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Replica};
+use ed_raft::{Body, Header, Message, NodeId, Replica};
 
 use super::record::Record;
 use crate::group::Group;
@@ -27,6 +27,9 @@ pub(super) struct Budget {
     pub(super) losses: u8,
     pub(super) stalls: u8,
     pub(super) restarts: u8,
+    pub(super) reboots: u8,
+    /// Reboots with an empty disk.
+    pub(super) empty_disks: u8,
     /// Reboots with an empty disk, or with the initial disk. More than one could exceed the fault model.
     pub(super) bad_disks: u8,
 }
@@ -60,6 +63,7 @@ pub(super) enum Event {
     StallDisk,
     FreeDisk,
     Restart,
+    Reboot,
     EmptyDisk,
     OldDisk,
 }
@@ -74,13 +78,15 @@ pub(super) struct World {
 }
 
 impl World {
-    pub(super) fn new(left: Budget, start: impl FnOnce(&mut Group)) -> Self {
+    /// Also returns each host's old disk: the one that `start` has saved, or else the one that it leaves.
+    pub(super) fn new(left: Budget, start: impl FnOnce(&mut Group)) -> (Self, Vec<Disk>) {
         let mut group = Group::default();
         // The search chooses the timing, so the replicas need no random delay.
         group.config.stagger = Duration::ZERO;
         start(&mut group);
+        let old_disks = group.hosts.iter().map(|(id, host)| group.saved.get(id).unwrap_or(host).disk.clone()).collect();
         let hosts = group.hosts.into_values().map(Arc::new).collect();
-        Self { hosts, links: BTreeMap::new(), left, record: Record::default() }
+        (Self { hosts, links: BTreeMap::new(), left, record: Record::default() }, old_disks)
     }
 
     pub(super) fn moves(&self, moves: &mut Vec<Move>) {
@@ -92,7 +98,7 @@ impl World {
         }
         for host in &self.hosts {
             let replica = host.replica().expect("a host that crashes starts again at once");
-            let successors = if left.handovers > 0 { replica.successors(host.clock) } else { Vec::new() };
+            let successors = if left.handovers > 0 { replica.peers().successors(host.clock) } else { Vec::new() };
             let events = [
                 (Event::Put, left.puts > 0 && replica.serving(host.clock).is_ok()),
                 (Event::Sync, left.syncs > 0 && replica.leading().is_some()),
@@ -100,7 +106,8 @@ impl World {
                 (Event::StallDisk, left.stalls > 0 && !host.stalled),
                 (Event::FreeDisk, host.stalled),
                 (Event::Restart, left.restarts > 0),
-                (Event::EmptyDisk, left.bad_disks > 0),
+                (Event::Reboot, left.reboots > 0),
+                (Event::EmptyDisk, left.bad_disks + left.empty_disks > 0),
                 (Event::OldDisk, left.bad_disks > 0),
             ];
             let possible = events.into_iter().filter_map(|(event, is_valid)| is_valid.then_some(event));
@@ -108,8 +115,7 @@ impl World {
         }
     }
 
-    /// Makes a move. An old disk is copied from the `start` state.
-    pub(super) fn make(&mut self, next: Move, start: &Self, neglect: Option<Neglect>) {
+    pub(super) fn make(&mut self, next: Move, old_disks: &[Disk], neglect: Option<Neglect>) {
         match next {
             Move::Lapse => {
                 self.left.lapses -= 1;
@@ -130,7 +136,7 @@ impl World {
             }
             Move::At(id, event) => {
                 self.left.spend(event);
-                self.befall(id, event, &start.hosts[id.0 as usize].disk, neglect);
+                self.befall(id, event, &old_disks[id.0 as usize], neglect);
                 self.collect(id, neglect);
             }
         }
@@ -142,10 +148,11 @@ impl World {
             Event::Put => self.record.put(host),
             Event::Sync => self.record.sync(host),
             Event::Tick => _ = host.call(Replica::tick),
-            Event::HandOver(to) => _ = host.call(|replica, now| replica.hand_over(now, to)),
+            Event::HandOver(to) => _ = host.call(|replica, now| replica.succession().hand_over(now, to)),
             Event::StallDisk => host.stalled = true,
             Event::FreeDisk => host.stalled = false,
             Event::Restart => host.crash(),
+            Event::Reboot => host.power_off(),
             Event::EmptyDisk => host.wipe(),
             Event::OldDisk => {
                 if neglect == Some(Neglect::FreshnessMarker) {
@@ -163,12 +170,27 @@ impl World {
 
     fn collect(&mut self, id: NodeId, neglect: Option<Neglect>) {
         let host = Arc::make_mut(&mut self.hosts[id.0 as usize]);
-        for packet in host.collect() {
+        let mut packets = host.collect();
+        // A link check passes at once. A slower one would only delay a campaign, as a late timer does.
+        let acks = Vec::from_iter(packets.iter().filter_map(acknowledge_check));
+        packets.retain(|packet| acknowledge_check(packet).is_none());
+        if !acks.is_empty() {
+            acks.into_iter().for_each(|ack| _ = host.receive(ack));
+            packets.extend(host.collect());
+        }
+        for packet in packets {
             self.links.entry(packet.link()).or_default().push(packet);
         }
         self.record.answer_syncs(host, neglect == Some(Neglect::Barrier));
         self.hosts.iter().for_each(|host| self.record.inspect(host));
     }
+}
+
+fn acknowledge_check(packet: &Packet) -> Option<Packet> {
+    let Packet::Message(Message { to, header, body: Body::LinkTest { sent, entries } }) = packet else { return None };
+    let body = Body::LinkTestAck { sent: *sent, bytes: entries.size() };
+    let ack = Message { to: header.from, header: Header { from: *to, ..*header }, body };
+    (!entries.is_empty()).then_some(Packet::Message(ack))
 }
 
 impl Budget {
@@ -181,6 +203,8 @@ impl Budget {
             Event::StallDisk => &mut self.stalls,
             Event::FreeDisk => return,
             Event::Restart => &mut self.restarts,
+            Event::Reboot => &mut self.reboots,
+            Event::EmptyDisk if self.empty_disks > 0 => &mut self.empty_disks,
             Event::EmptyDisk | Event::OldDisk => &mut self.bad_disks,
         };
         *left -= 1;

@@ -9,7 +9,7 @@ use super::bounds::{ClockBounds, drift_in};
 use crate::replica::Now;
 
 /// A lease lets clock rates differ by a tenth. If the other clock is right, this node's has all of that error.
-const DRIFT_PARTS: u64 = 9;
+pub(super) const DRIFT_PARTS: u64 = 9;
 
 /// Each end of the range, with the monotonic time in milliseconds at which that end was known.
 #[derive(Clone, Copy)]

@@ -18,6 +18,8 @@ pub(super) struct MajorityClock {
     pub(super) widest_ms: u64,
     /// Whether the bounds rest on a majority's clocks.
     pub(super) has_majority: bool,
+    /// Whether they do not because no report disproves a jump of the monotonic clock. A proof can lapse as its bounds age.
+    pub(super) may_span_a_jump: bool,
     /// Whether the two ends are the only two clocks, of which one is right.
     pub(super) is_pair: bool,
     /// The monotonic clock when the bounds were combined.
@@ -57,6 +59,7 @@ impl MajorityClock {
         latest: ClockBounds::OWN,
         widest_ms: 0,
         has_majority: false,
+        may_span_a_jump: false,
         is_pair: false,
         at_ms: 0,
         good_until: Time::NEVER,

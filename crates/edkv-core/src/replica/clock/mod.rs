@@ -27,6 +27,7 @@ mod confirming;
 mod majority;
 mod own;
 mod peers;
+mod short_lives;
 mod steps;
 
 use std::time::Duration;
@@ -41,6 +42,7 @@ use self::majority::{Agreement, MajorityClock};
 pub(crate) use self::own::OwnClock;
 pub(super) use self::peers::ClockReport;
 use self::peers::{HeardClock, Peers};
+pub(super) use self::short_lives::{Mending, ShortLives};
 use self::steps::{SteppedClock, without_steps};
 use super::Now;
 use crate::leases::{Exchange, UNSEEN_DRIFT_MS};
@@ -93,6 +95,9 @@ pub(super) struct Clock {
     /// Since when this replica has been leading.
     leading_since: Option<Time>,
     is_awaited: bool,
+    /// Set from a follower's leap until the other clocks have had their say. Meanwhile this leader vouches for no time, since it
+    /// would have right clocks doubted if its own machine had been paused.
+    has_heard_leap: bool,
     /// Set if the last review found nothing in doubt: that leader's last change of members, and when to review again.
     calm: Option<(Floor, Time)>,
 }
@@ -111,6 +116,7 @@ impl Clock {
             gap_ended_at: Time::ZERO,
             leading_since: None,
             is_awaited: false,
+            has_heard_leap: false,
             calm: None,
         }
     }
@@ -212,7 +218,8 @@ impl Clock {
         let unix_ms = self.majority.corrected(now).max(earliest_ms).min(latest_ms);
         // Until the next review, a range that is not held counts this clock's vote, whatever the clock has been set to.
         let is_outdated = !self.majority.is_held && self.has_stepped_since_majority(now);
-        let knows_the_time = self.majority.has_majority && !is_outdated && !self.may_have_jumped(now);
+        let knows_the_time =
+            self.majority.has_majority && !is_outdated && !self.has_heard_leap && !self.may_have_jumped(now);
         ClockReport {
             unix_ms,
             unconfirmed_ms: unix_ms.saturating_sub(now.unix_ms.saturating_sub(self.own.unconfirmed_ms)),
@@ -222,6 +229,21 @@ impl Clock {
             echo_ms: self.peers.echo_for(member),
             doubt_ms: knows_the_time.then(|| (unix_ms.saturating_sub(earliest_ms), latest_ms - unix_ms)),
         }
+    }
+
+    /// Whether `report` shows that both of its sender's clocks may have leapt ahead of this machine's. A leader calls this before
+    /// [`Self::hear`].
+    pub(super) fn look_for_leap(&mut self, sender: NodeId, report: ClockReport) -> bool {
+        let (known, given) = (self.clock_of(sender), Now { unix_ms: report.unix_ms, ..self.own.latest });
+        let may_have_leapt = known.is_none_or(|it| it.bounds.high < ClockBounds::of_own(given).low)
+            && !self.peers.shows_step(sender, report, self.longest_lease);
+        self.has_heard_leap |= may_have_leapt && known.is_some();
+        may_have_leapt
+    }
+
+    /// Whether a follower's known clocks have leapt, and the others have yet to have their say.
+    pub(super) fn has_heard_leap(&self) -> bool {
+        self.has_heard_leap
     }
 
     /// Records a message's report, after the protocol has handled the message. Returns false if the report is stale.
@@ -317,17 +339,22 @@ impl Clock {
         self.leading_since = is_leading.then(|| self.leading_since.unwrap_or(now.time));
         self.majority = self.combine(replica, now);
         self.agreement = self.majority.agreement(self.longest_lease);
-        self.trusted_until = match is_leading && (self.majority.has_majority || !self.may_have_jumped(now)) {
+        let may_have_jumped = self.majority.may_span_a_jump || self.may_have_jumped(now);
+        self.trusted_until = match is_leading && (self.majority.has_majority || !may_have_jumped) {
             true if replica.membership().majority() == 1 => Time::NEVER,
             true => now.time + self.longest_gap,
             false => Time::ZERO,
         };
         if self.majority.has_majority {
             let time = self.read(self.majority, now);
-            self.carried.update(now, time);
+            // A vote from before a leap may be from before a pause of this machine, and so must not rule that leap out.
+            if !(self.has_heard_leap && self.majority.awaits_reports) {
+                self.carried.update(now, time);
+            }
             self.own.compare(now.time, time);
         }
         self.is_awaited = self.awaits_first_clocks(replica);
+        self.has_heard_leap &= is_leading && !self.is_settled();
         let MajorityClock { has_majority, is_held, awaits_reports, without_steps, .. } = self.majority;
         let is_plain = has_majority && !is_held && !awaits_reports && without_steps.is_none();
         let is_calm = is_plain
@@ -463,8 +490,13 @@ impl Clock {
                 clock.earliest.high = clock.earliest.high.min(bounds.high);
                 clock.latest.low = clock.latest.low.max(bounds.low);
             }
-            clock.has_majority &= !self.may_have_jumped(reading)
-                || self.disproves_jump(&voters, majority - usize::from(own), clock, reading);
+            // A clock that is behind can hide a jump until it is set. So bounds from before a gap need the proof each time.
+            // A measurement that began shortly before the gap's end, and perhaps ended it, spans no jump.
+            let predates_gap = |it: HeardClock| it.since + self.longest_gap < self.gap_ended_at;
+            let may_have_jumped = self.may_have_jumped(reading) || known.clone().any(predates_gap);
+            if may_have_jumped && !self.disproves_jump(&voters, majority - usize::from(own), clock, reading) {
+                (clock.has_majority, clock.may_span_a_jump, clock.earliest) = (false, true, ClockBounds::UNKNOWN);
+            }
         }
         let clocks = known.map(SteppedClock::heard).chain([SteppedClock::own(own_clock, reading, lease, own)]);
         clock.without_steps = without_steps(clocks, majority, is_everyone);

@@ -6,7 +6,7 @@ use ed_raft::{NodeId, Replica, Term, Time};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::bounds::ClockBounds;
+use super::bounds::{ClockBounds, has_stepped};
 use crate::replica::Now;
 
 /// The sender's clocks, in every report.
@@ -36,8 +36,11 @@ impl ClockReport {
 
     /// The clocks of the sender's node.
     pub(super) fn reading(&self) -> Now {
-        let unix_ms = self.unix_ms.wrapping_sub(self.correction_ms as u64);
-        Now { time: Time::ZERO + Duration::from_millis(self.sent_ms), unix_ms }
+        Now { unix_ms: self.unix_ms.wrapping_sub(self.correction_ms as u64), ..self.as_sent() }
+    }
+
+    fn as_sent(&self) -> Now {
+        Now { time: Time::ZERO + Duration::from_millis(self.sent_ms), unix_ms: self.unix_ms }
     }
 }
 
@@ -96,7 +99,7 @@ struct Peer {
     id: NodeId,
     term: Term,
     at: Time,
-    sent_ms: u64,
+    report: ClockReport,
     /// The wall clock that it gave, even if the report was too late for a measurement.
     unix_ms: u64,
     /// The last measurement of that node's wall clock.
@@ -124,22 +127,27 @@ impl Peers {
         times.len().checked_sub(count).map_or(0, |nth| times.get(nth).copied().unwrap_or(u64::MAX))
     }
 
+    /// Whether the wall clock of `member` has moved against its own monotonic clock, between its last report and this one.
+    pub(super) fn shows_step(&self, member: NodeId, report: ClockReport, lease: Duration) -> bool {
+        self.get(member).is_some_and(|it| has_stepped(it.report.as_sent(), report.as_sent(), lease))
+    }
+
     /// What to echo in a report to `member`.
     pub(super) fn echo_for(&self, member: NodeId) -> Option<u64> {
-        self.get(member).map(|peer| peer.sent_ms)
+        self.get(member).map(|peer| peer.report.sent_ms)
     }
 
     /// Whether a report should be ignored. One of an earlier term may echo the clock of an earlier process. And to echo an
     /// overtaken report would renew the leader's lease, but not its bounds on this clock. A leader has one clock for its
     /// whole term.
     pub(super) fn is_stale(&self, replica: &Replica, sender: NodeId, term: Term, report: ClockReport) -> bool {
-        let is_overtaken = || self.get(sender).is_some_and(|it| it.term == term && it.sent_ms > report.sent_ms);
+        let is_overtaken = || self.get(sender).is_some_and(|it| it.term == term && it.report.sent_ms > report.sent_ms);
         term < replica.term() || (replica.leader() == Some(sender) && is_overtaken())
     }
 
     pub(super) fn record(&mut self, now: Now, lease: Duration, id: NodeId, term: Term, report: ClockReport) {
         let clock = HeardClock::after(self.clock_of(id), now, lease, report, now.time);
-        let peer = Peer { id, term, at: now.time, sent_ms: report.sent_ms, unix_ms: report.unix_ms, clock };
+        let peer = Peer { id, term, at: now.time, report, unix_ms: report.unix_ms, clock };
         match self.0.iter_mut().find(|it| it.id == id) {
             Some(earlier) => *earlier = peer,
             None => self.0.push(peer),

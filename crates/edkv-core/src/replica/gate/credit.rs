@@ -65,7 +65,7 @@ impl Credit {
     pub(super) fn allowance(&self, gate: &Gate) -> Option<Allowance> {
         let holds = (self.from..self.until).contains(&gate.now)
             && gate.store.memory() as u64 <= self.most_keys
-            && (self.most_uncommitted == u64::MAX || gate.replica.uncommitted_bytes() <= self.most_uncommitted);
+            && (self.most_uncommitted == u64::MAX || gate.replica.log().uncommitted_bytes() <= self.most_uncommitted);
         let growth = Growth::UpTo(gate.budget.free_for_keys.min(self.growth) as usize);
         holds.then_some(Allowance { bytes: gate.replica.room(gate.now), memory_bytes: usize::MAX, growth })
     }

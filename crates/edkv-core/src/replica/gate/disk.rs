@@ -150,7 +150,7 @@ impl Gate<'_> {
         StateSize {
             data,
             to_come: leader.and_then(|it| self.reports.data_bytes_of(it)).map_or(0, |it| it.saturating_sub(data)),
-            uncommitted: self.replica.uncommitted_bytes() + self.store.undo_memory() as u64,
+            uncommitted: self.replica.log().uncommitted_bytes() + self.store.undo_memory() as u64,
             is_receiving: self.incoming.is_some(),
             smaller_snapshot: self
                 .incoming
@@ -174,7 +174,7 @@ impl Gate<'_> {
     /// The same, of the voters that are also `fit`.
     pub(super) fn has_quorum_that(&self, fit: impl Fn(NodeId) -> bool) -> bool {
         let longest = self.report_lifetime();
-        let has_room = |id| match self.replica.advanced_at(id) {
+        let has_room = |id| match self.replica.peers().advanced_at(id) {
             Some(at) => self.short_disk_of(id).is_none() && self.now - at < longest,
             None => !self.disk_limits.is_short,
         };
@@ -229,7 +229,7 @@ impl Gate<'_> {
 
     /// The size of the committed entries that `follower` has not been sent, if those are still in memory.
     fn backlog(&self, follower: &FollowerState) -> Option<u64> {
-        follower.unsent_bytes.map(|bytes| bytes.saturating_sub(self.replica.uncommitted_bytes()))
+        follower.unsent_bytes.map(|bytes| bytes.saturating_sub(self.replica.log().uncommitted_bytes()))
     }
 
     /// The most bytes of entries that the disk and the memory of `follower` allow in flight.
@@ -258,7 +258,7 @@ impl Gate<'_> {
     pub(super) fn watch_disks(&self) -> DiskWatch {
         let DiskWatch { leaving_since, commit_wait, refused_at } = self.ledger.disk_watch;
         let commit = self.replica.committed_meta().last().index;
-        let is_waiting = self.replica.leading().is_some() && !self.replica.is_all_committed();
+        let is_waiting = self.replica.leading().is_some() && !self.replica.log().is_all_committed();
         DiskWatch {
             leaving_since: self.should_leave_short_disk().then(|| leaving_since.unwrap_or(self.now)),
             commit_wait: is_waiting.then(|| commit_wait.filter(|it| it.0 == commit).unwrap_or((commit, self.now))),
@@ -308,7 +308,7 @@ impl Gate<'_> {
             self.replica.membership().is_voter(id)
                 && (self.short_disk_of(id).is_none() || (!self.has_quorum_with_room() && self.is_sent_entries(id)))
         };
-        let is_beyond = |window| self.replica.uncommitted_bytes() > window;
+        let is_beyond = |window| self.replica.log().uncommitted_bytes() > window;
         self.disk_limits.pause.is_some()
             || (self.disk_limits.is_short && self.awaits_handover())
             || self.shortages().any(|(id, shortage)| shortage.disk_window.is_some_and(is_beyond) && is_waited_for(id))

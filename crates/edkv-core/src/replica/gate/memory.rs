@@ -52,6 +52,8 @@ pub struct Usage {
 pub struct Budget {
     /// How many more bytes the node's keys may take.
     pub free_for_keys: u64,
+    /// How many bytes durable keys may take beyond those.
+    pub free_in_reserve: u64,
     /// The most that this node wants a feed to keep, whatever `feed.keep` says. While the shard says `OOM`, also the
     /// most that its feed holds.
     pub feed: u64,
@@ -77,6 +79,7 @@ impl Default for Budget {
         let (window, unflushed, retained, snapshot) = Default::default();
         Self {
             free_for_keys: u64::MAX,
+            free_in_reserve: 0,
             feed: u64::MAX,
             crowded_feed: None,
             window,
@@ -105,7 +108,7 @@ pub(in crate::replica) fn fullness(free: u64) -> [bool; 3] {
 impl Gate<'_> {
     /// See [`Usage::window`].
     pub(in crate::replica) fn window_bytes(&self) -> u64 {
-        self.replica.log_bytes() - self.replica.retained_bytes() + self.store.undo_memory() as u64
+        self.replica.log().log_bytes() - self.replica.log().retained_bytes() + self.store.undo_memory() as u64
     }
 
     /// See [`Usage::incoming`].
@@ -126,6 +129,15 @@ impl Gate<'_> {
         }
     }
 
+    /// The same as [`Self::growth`], for a write to durable keys. Each node must have room for it, in its reserve or not.
+    #[cold]
+    pub(in crate::replica) fn room_for_durable_keys(&self) -> usize {
+        let free = |it: Shortage| Some(it.free_for_keys?.saturating_add(it.free_in_reserve));
+        let theirs = self.needed_shortages().filter_map(free).min();
+        let own = self.budget.free_for_keys.saturating_add(self.budget.free_in_reserve);
+        own.min(theirs.unwrap_or(u64::MAX).saturating_sub(self.ledger.unreported.bytes())) as usize
+    }
+
     /// Whether new keys get `OOM`.
     pub(in crate::replica) fn is_out_of_memory(&self) -> bool {
         self.budget.free_for_keys == 0 || self.free_on_followers() == 0
@@ -134,8 +146,11 @@ impl Gate<'_> {
     /// How much the keys may grow on the fullest follower that the group cannot spare.
     #[inline]
     fn free_on_followers(&self) -> u64 {
-        let needed = self.limiting_shortages().filter(|&(id, _)| !self.can_spare_memory_of(id));
-        needed.filter_map(|(_, it)| it.free_for_keys).min().unwrap_or(u64::MAX)
+        self.needed_shortages().filter_map(|it| it.free_for_keys).min().unwrap_or(u64::MAX)
+    }
+
+    fn needed_shortages(&self) -> impl Iterator<Item = Shortage> {
+        self.limiting_shortages().filter(|&(id, _)| !self.can_spare_memory_of(id)).map(|(_, it)| it)
     }
 
     /// The reports of the followers whose memory limits writes. A follower that has stopped storing the log is as good as
@@ -146,7 +161,7 @@ impl Gate<'_> {
 
     /// When follower `id` will count as having stopped, unless it stores more of the log.
     pub(super) fn limits_memory_until(&self, id: NodeId) -> Time {
-        self.replica.advanced_at(id).map_or(Time::NEVER, |at| at + self.report_lifetime())
+        self.replica.peers().advanced_at(id).map_or(Time::NEVER, |at| at + self.report_lifetime())
     }
 
     /// How much the keys may grow on member `id`, if there is a limit.
@@ -246,10 +261,10 @@ impl Gate<'_> {
         let has_data = || entries.writes().next().is_some();
         // Unapplied entries count as retained, but cannot be freed.
         let is_far_behind = || {
-            self.budget.retained.is_some_and(|limit| would_pass(replica.retained_bytes(), limit))
-                || replica.log_bytes() > config.window.bytes.saturating_add(replica.buffer_bytes())
+            self.budget.retained.is_some_and(|limit| would_pass(replica.log().retained_bytes(), limit))
+                || replica.log().log_bytes() > config.window.bytes.saturating_add(replica.log().buffer_bytes())
         };
-        self.budget.unflushed.is_some_and(|limit| would_pass(replica.unflushed_bytes(), limit))
+        self.budget.unflushed.is_some_and(|limit| would_pass(replica.log().unflushed_bytes(), limit))
             || (!is_applied && is_far_behind())
             || ((self.disk_limits.pause.is_some() || self.keeps_too_much_alive()) && has_data())
     }

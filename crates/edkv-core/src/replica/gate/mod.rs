@@ -124,6 +124,13 @@ impl Gate<'_> {
         self.ledger.refused_memory_room.is_some() && self.ledger.refused_memory_room == self.leeway()
     }
 
+    /// What is left of the shard's part of the memory for windows, if the last write that was blocked did not fit in that.
+    /// A shard that has used up its part is not starved, but busy.
+    pub(super) fn refused_rest_of_part(&self) -> Option<u64> {
+        let rest = self.budget.window?.saturating_sub(self.window_bytes());
+        (rest > 0 && self.ledger.refused_memory_room == Some(rest as usize)).then_some(rest)
+    }
+
     /// The ledger, brought up to date. Call this in each poll.
     pub(super) fn reviewed_ledger(&self) -> Ledger {
         Ledger {

@@ -1,6 +1,6 @@
 //! Which of a leader's writers wait for its followers: a shard's part of [flow control](crate::flow).
 //!
-//! Heavy writers wait while the tail is at its limit, or a follower that they are [paced](crate::flow::Pacing) to gives
+//! Heavy writers wait while the tail is at its limit, or a follower that they are [paced](crate::flow::Flow::is_paced_to) to gives
 //! no *credit*. A follower that keeps up gives credit for the room under its own limit, as a quorum does. A follower with
 //! a backlog beyond that gives one byte for every three that its responses let through, so the backlog shrinks whatever
 //! the bottleneck is. That holds for a snapshot too, so the log that the follower needs afterwards is still in memory.
@@ -9,11 +9,11 @@
 
 use std::task::Waker;
 
-use ed_raft::{NodeId, Replica, Time};
+use ed_raft::{Config, NodeId, Replica, Time};
 use smallvec::SmallVec;
 
 use crate::flow::tuning::INTERVAL;
-use crate::flow::{Bottleneck, TailShare, WriteRate, Writers, is_large};
+use crate::flow::{Bottleneck, Starved, TailShare, WriteRate, Writers, is_large};
 
 /// A write must wait until followers have stored more of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +43,8 @@ pub(in crate::replica) struct Throttle {
     held_since: Option<Time>,
     /// The same for a write that has just been appended. The leader had no tail to judge its links by, and may have slept.
     was_held_since: Option<Time>,
+    /// Set from a write's refusal for memory, until such a write has been appended or the shard has had its turn.
+    starved: Option<Starved>,
     /// What writers have waited for since the last poll.
     waited_for: Option<Bottleneck>,
     /// The bytes appended since the last poll.
@@ -85,6 +87,7 @@ impl Throttle {
     pub(in crate::replica) fn prefetch_for_write(&self) {
         ed_raft::prefetch_to_write(&self.unsent);
         ed_raft::prefetch_to_write(&self.written_at);
+        ed_raft::prefetch_at(&self.starved);
         ed_raft::prefetch_at(self);
     }
 
@@ -121,14 +124,26 @@ impl Throttle {
         if let Some(since) = self.held_since.take() {
             self.was_held_since.get_or_insert(since);
         }
+        if self.starved.take_if(|it| bytes > it.room).is_some() {
+            self.share.iter_mut().for_each(|share| share.end_memory_turn(now));
+        }
         let Some(share) = self.share.as_mut().filter(|_| is_large(bytes, replica.config())) else {
             // On a thread with many leaders, a round for every put would be the overload.
-            let is_near = |limit| !self.is_crowded || 2 * replica.uncommitted_bytes() >= limit;
+            let is_near = |limit| !self.is_crowded || 2 * replica.log().uncommitted_bytes() >= limit;
             return self.limit.is_some_and(is_near);
         };
         share.add(now, replica.last().index, bytes);
         self.queued_since = None;
         true
+    }
+
+    /// Notes that a write did not fit the `room` that is left in the shard's part of the memory for windows. Returns whether
+    /// the shard has begun a turn at that memory, and so must be polled.
+    #[cold]
+    pub(in crate::replica) fn note_lack_of_memory(&mut self, now: Time, room: u64, config: &Config) -> bool {
+        let starved = self.starved.get_or_insert(Starved { since: now, room });
+        starved.room = starved.room.max(room);
+        self.share.as_mut().is_some_and(|share| share.ask_for_memory(now, starved.since, config))
     }
 
     /// What a connection must wait for. The window bounds what light connections add to the tail, but nothing would
@@ -173,28 +188,35 @@ impl Throttle {
         woken: &mut Vec<Waker>,
     ) -> Time {
         if let Some(since) = self.was_held_since.take() {
-            replica.note_link_wait(now, since);
+            replica.hints().note_link_wait(now, since);
         }
+        self.share.iter_mut().for_each(|share| share.note_poll(now));
         let Some(share) = self.share.as_mut().filter(|it| !it.is_idle()) else {
             self.queued_since = None;
             return Time::NEVER;
         };
         let round_trip = replica.followers().map(|it| it.round_trip).min().unwrap_or_default();
-        let due = share.review(now, (replica.delivered().unwrap_or_default(), round_trip), replica.config(), woken);
+        let (delivered, had_memory_turn) = (replica.peers().delivered().unwrap_or_default(), share.has_memory_turn());
+        let due = share.review(now, (delivered, round_trip), replica.config(), woken);
+        self.starved.take_if(|_| had_memory_turn && !share.has_memory_turn());
         self.queued_since = share.is_queued().then(|| self.queued_since.unwrap_or(now));
         if let Some(since) = self.queued_since {
-            replica.note_link_wait(now, since);
+            replica.hints().note_link_wait(now, since);
+        }
+        if replica.status().has_stalled() {
+            share.report_stall(replica.committed_meta().last().index + 1);
         }
         if share.take_stall() {
-            replica.share_a_stall(now);
+            replica.hints().share_a_stall(now);
         }
         due
     }
 
     /// Ends the term's throttle, once `replica` has stepped down.
     pub(in crate::replica) fn end(self, replica: &Replica) {
-        if let Some(share) = self.share.filter(|_| replica.has_stalled()) {
-            share.report_stall(replica.committed_meta().last().index + 1);
+        if let Some(mut share) = self.share.filter(|_| replica.status().has_stalled()) {
+            // Writes that wait for the leader's own disk hold the memory that the other shards' large writes need.
+            share.report_stall(replica.committed_meta().last().index.min(replica.log().last_flushed()) + 1);
         }
     }
 

@@ -1,16 +1,19 @@
 //! One term's state as leader. Stepping down drops all of it, so nothing of one term can affect the next.
 
+mod lag;
+mod recipient;
 mod sender;
 
 use std::time::Duration;
 
-use ed_raft::{FollowerState, Replica, Term, Time};
+use ed_raft::{Replica, Term, Time};
 
-pub(super) use self::sender::{Recipient, Sender};
+pub(super) use self::recipient::Recipient;
+pub(super) use self::sender::{Round, Sender};
 use super::Urgency;
 use super::gate::{Ledger, Throttle};
+use crate::flow::Expiry;
 use crate::flow::tuning::{PACKET_BYTES, WORTH_A_ROUND_BYTES};
-use crate::flow::{Expiry, Traffic};
 
 /// The parts that only a leader has.
 pub(super) struct Leading {
@@ -51,19 +54,22 @@ impl Leading {
         let would_fill_the_window = 4 * config.heartbeat > config.window.age
             || 4 * tail.entries > config.window.entries
             || 4 * tail.bytes > config.window.bytes;
-        if is_worth_a_packet || would_fill_the_window || replica.is_asleep() { Urgency::Writes } else { Urgency::Idle }
+        if is_worth_a_packet || would_fill_the_window || replica.status().is_asleep() {
+            Urgency::Writes
+        } else {
+            Urgency::Idle
+        }
     }
 
     /// How soon to poll after a routine response or flush.
     pub(super) fn urgency_after_answer(&self, replica: &Replica, has_woken: bool) -> Urgency {
         // On a crowded thread, that poll would be a second round for each sync.
         let has_woken = has_woken && self.wait_for_turn.is_zero();
-        let is_behind = |follower: FollowerState| self.sender.traffic_to(replica, &follower) == Traffic::CatchUp;
         if self.throttle.exhausted_credit().is_some() {
             Urgency::Awaited
         } else if replica.is_idle() && !has_woken {
             Urgency::Idle
-        } else if self.sender.has_samples() && replica.followers().any(is_behind) {
+        } else if self.sender.has_news_of_catching_up(replica) {
             Urgency::Awaited
         } else if self.throttle.unsent() == 0 || has_woken {
             Urgency::Writes

@@ -54,7 +54,8 @@ impl Deletion {
         let (receipt, membership) = (replica.serving(now).ok()?, replica.membership());
         let change = replica.last_change().filter(|_| membership.member(asker).is_none())?.entry;
         self.awaited = Some(change);
-        let is_on_leader = replica.last_flushed() >= change.index || mutant::on("delete-before-the-leader-flushes");
+        let is_on_leader =
+            replica.log().last_flushed() >= change.index || mutant::on("delete-before-the-leader-flushes");
         let is_on_all = is_on_leader && !replica.followers().any(|follower| self.waits_for(replica, &follower));
         is_on_all.then_some(GcAck { history: receipt.history, commit: receipt.index })
     }

@@ -122,7 +122,7 @@ impl Moving {
         let (floor, target, steps) = (replica.last_change()?, self.target.as_ref()?, self.steps_for(replica)?);
         let is_finished = !target.leaving.is_empty() && steps.are_done();
         // A shard may have moved under cluster version 2, which stored no floor.
-        let lacks_floor = target.revision > 0 && replica.floor().is_none_or(|it| it.history != floor.history);
+        let lacks_floor = target.revision > 0 && replica.status().floor().is_none_or(|it| it.history != floor.history);
         (is_finished || lacks_floor || steps.need_floor()).then_some(MoveReport {
             revision: target.revision,
             floor,

@@ -20,7 +20,7 @@ impl Steps<'_> {
     pub(super) fn list(&self, now: Time) -> Vec<Change> {
         let (membership, members) = (self.replica.membership(), &self.target.members);
         let mut spare = Vec::from_iter(self.spare_voters().filter(|_| self.has_floor()));
-        spare.sort_by_key(|&id| self.replica.is_fit(now, id));
+        spare.sort_by_key(|&id| self.replica.peers().is_fit(now, id));
         let mut steps = Vec::from_iter(spare.into_iter().map(Change::Demote));
         // The target may have changed, so that another voter must go than the two that share a vote.
         let is_sharer = |id| membership.sharers().any(|sharer| sharer.id == id);
@@ -64,7 +64,11 @@ impl Steps<'_> {
 
     /// Whether the stored floor is no earlier than the present membership.
     fn has_floor(&self) -> bool {
-        self.replica.floor().zip(self.replica.last_change()).is_some_and(|(floor, change)| floor.covers(change))
+        self.replica
+            .status()
+            .floor()
+            .zip(self.replica.last_change())
+            .is_some_and(|(floor, change)| floor.covers(change))
             || mutant::on("demote-before-the-floor-is-stored")
     }
 

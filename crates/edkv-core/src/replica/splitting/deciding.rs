@@ -93,7 +93,7 @@ impl Deciding {
     ) -> Option<Step> {
         let (lease, Order { split, is_firm }) = (replica.config().lease, self.order);
         let has_waited = now - self.began >= lease * LEASES_TO_WAIT_FOR_MEMBERS;
-        let is_fit = |id| (is_ready(id) && replica.is_fit(now, id)) || mutant::on("split-without-every-voter");
+        let is_fit = |id| (is_ready(id) && replica.peers().is_fit(now, id)) || mutant::on("split-without-every-voter");
         let are_all_fit = || replica.membership().members().iter().all(|it: &Member| it.has_vote() && is_fit(it.id));
         let may_drain =
             self.stage == Stage::Waiting && !self.has_drain_failed && self.would_drain_in_time(now, replica);
@@ -111,7 +111,9 @@ impl Deciding {
             }
             Stage::Waiting => {}
             Stage::Draining { .. }
-                if replica.is_drained(|id| (!is_firm || is_fit(id)) && !mutant::on("split-without-every-voter")) =>
+                if replica
+                    .peers()
+                    .is_drained(|id| (!is_firm || is_fit(id)) && !mutant::on("split-without-every-voter")) =>
             {
                 self.stage = Stage::Waiting;
                 let (epoch, index) = (self.term.0, replica.last().index.0 + 1);
@@ -131,7 +133,7 @@ impl Deciding {
         let lease = replica.config().lease;
         let is_early = now - self.began < lease * LEASES_TO_WAIT_FOR_FAST_DISKS;
         let longest = if is_early { lease } else { lease * LEASES_TO_DRAIN };
-        let flushed = replica.followers().map(|it| it.flushed).chain([replica.last_flushed()]).min();
+        let flushed = replica.followers().map(|it| it.flushed).chain([replica.log().last_flushed()]).min();
         let lag = self.slowest_disk.lag(now, replica.last().index, flushed);
         lag.is_some_and(|lag| 2 * lag < longest) || mutant::on("split-without-every-voter")
     }

@@ -149,7 +149,13 @@ impl Splitting {
     #[inline]
     pub(super) fn may_hide_a_child(&self, replica: &Replica) -> bool {
         self.deciding.as_deref().is_some_and(Deciding::has_proposed_split)
-            || (self.may_hold_decision && replica.unapplied().any(|(_, effect)| Decision::is_in(effect)))
+            || (self.may_hold_decision && replica.log().unapplied().any(|(_, effect)| Decision::is_in(effect)))
+    }
+
+    /// Whether some unapplied entry may be a decision.
+    #[inline]
+    pub(super) fn expects_decision(&self) -> bool {
+        self.may_hold_decision
     }
 
     /// Call this when a decision is about to enter the log.
@@ -165,8 +171,8 @@ impl Splitting {
 
     #[cold]
     fn find_decision(&mut self, replica: &Replica) -> Option<(Index, Decision)> {
-        let next = replica.unapplied().find_map(|(index, effect)| Some((index, Decision::in_effect(effect)?)));
-        self.may_hold_decision = next.is_some() || replica.uncommitted().writes().any(Decision::is_in);
+        let next = replica.log().unapplied().find_map(|(index, effect)| Some((index, Decision::in_effect(effect)?)));
+        self.may_hold_decision = next.is_some() || replica.log().uncommitted().writes().any(Decision::is_in);
         next
     }
 

@@ -186,7 +186,8 @@ impl Unsealed {
 
     /// Serves the bound ports. Never returns.
     async fn serve_ports(self: &Arc<Self>, listeners: &Listeners) {
-        let routes = http::routes(|| false, || "# TYPE edkv_ready gauge\nedkv_ready 0\n# EOF\n".to_owned());
+        let routes =
+            http::routes(|| false, || "# TYPE edkv_ready gauge\nedkv_ready 0\n# EOF\n".to_owned(), String::new);
         tokio::join!(
             with(&listeners.client, |listener| clients::serve(self.clone(), listener)),
             with(&listeners.peer, |listener| self.clone().note_dials(listener)),
@@ -356,7 +357,8 @@ impl Unsealed {
         NodeStatus {
             cluster: cluster_name(&self.options).unwrap_or_default().to_owned(),
             node: self.options.node.clone(),
-            release: env!("CARGO_PKG_VERSION").to_owned(),
+            release: crate::release::RELEASE.to_owned(),
+            commit: Some(crate::release::commit().to_owned()),
             versions: Versions::of_build(),
             problems: vec![self.explain(stage)],
             ..NodeStatus::default()

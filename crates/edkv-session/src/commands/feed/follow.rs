@@ -130,7 +130,7 @@ pub(super) fn follow<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         Ok(()) => {}
         Err(Stop::Suspend(_)) => *call.progress = Some(Progress::Follow(deadline)),
         // The streams have moved past changes that the client has not got.
-        Err(Stop::Error(_)) => stop_following(call),
+        Err(_) => stop_following(call),
     }
     result
 }

@@ -17,14 +17,15 @@ pub(crate) use self::follow::{Following, stop_following};
 use self::reply::{News, SKIPS_WAIT};
 pub(super) use self::request::parse_prefixes;
 use self::request::{Request, parse_id};
-use super::{Progress, splits};
+use super::splits::{self, Extent};
+use super::{Progress, before_finalizing};
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, Suspended, bad_input};
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let flags = Flags::DATA | Flags::NO_MULTI;
     vec![
-        Command::new("ed.feed", 2, flags, locate).keys(Keys::First).family("stream"),
+        Command::new("ed.feed", -2, flags, locate).keys(Keys::First).family("stream"),
         Command::new("ed.follow", -1, flags | Flags::SLOW, follow::follow).family("stream"),
     ]
 }
@@ -66,12 +67,22 @@ impl BlockedRead {
     }
 }
 
-/// `ED.FEED key`
+/// `ED.FEED key [SLOTS first-last]`
 fn locate<N: Node>(call: &mut Call<N>, args: Args) -> Result {
+    let extent = match args {
+        [_, key] => Extent::parse(key, None)?,
+        [_, key, word, slots] if word.eq_ignore_ascii_case(b"slots") => Extent::parse(key, Some(slots))?,
+        _ => return Err(bad_input("syntax error: use ED.FEED key SLOTS first-last")),
+    };
     let slot = slot(args[1]);
     let mut shard = route::enter(call, slot, false)?;
-    splits::check_client(call, &shard)?;
-    let (answer, slots) = (shard.locate_feed(call.now, slot), splits::slots_of(call.node, &shard));
+    let (answer, slots) = (shard.feed_end(call.now), splits::slots_of(call.node, &shard));
+    if answer.is_ok() {
+        extent.check(call, &shard)?;
+    }
+    if let Ok(Ok((era, _))) = answer {
+        before_finalizing::note_feed(call, &mut shard, slot, era);
+    }
     let (era, end) = leave_feed(call, shard, slot, answer)?;
     let (name, out) = (feed_name(&slots, era), call.out());
     out.array(2);
@@ -80,22 +91,15 @@ fn locate<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     Ok(())
 }
 
-/// Refuses a step of `ED.SCAN key cursor FEED`, unless the scan covers the slots of the stream that it is for. That is the
-/// stream which `key` names, or else the one that `ED.FEED key` last gave.
-pub(super) fn check_scan(shard: &Shard, now: Now, key: &[u8], cursor: u64) -> Result<(), ErrorReply> {
-    let Ok(serving) = shard.serving(now) else { return Ok(()) };
-    let era_called = |name| lineage::eras(shard, serving.history).find(|era| era.name == name);
-    let era = match history_of_feed(key).filter(|_| is_feed_name(key)) {
-        Some(named) => Some(era_called(named).ok_or_else(reply::of_other_history)?),
-        // A later step fails by its cursor.
-        None if cursor != 0 || shard.splits().is_empty() => return Ok(()),
-        None => shard.located_era(slot(key)).and_then(era_called),
-    };
-    match era {
+/// Refuses a step of `ED.SCAN` whose key is the `name` of a stream, once that stream has ended.
+pub(super) fn check_scan(shard: &Shard, now: Now, name: &[u8]) -> Result<(), ErrorReply> {
+    let (Ok(serving), Some(named)) = (shard.serving(now), history_of_feed(name)) else { return Ok(()) };
+    match lineage::eras(shard, serving.history).find(|era| era.name == named) {
         Some(era) if era.ended_by.is_none() => Ok(()),
-        _ => Err(ErrorReply::Other(
-            "SPLIT the shard was split; begin again with ED.FEED and this key, for each of its parts".into(),
-        )),
+        Some(_) => {
+            Err(ErrorReply::Other("SPLIT the shard was split; begin again with ED.FEED, for each of its parts".into()))
+        }
+        None => Err(reply::of_other_history()),
     }
 }
 

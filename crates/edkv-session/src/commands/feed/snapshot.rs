@@ -31,7 +31,7 @@ impl Snapshot {
         }
         let wanted = parse_prefixes(prefixes)?;
         let shard = route::enter(call, slot(name), false)?;
-        super::check_scan(&shard, call.now, name, 0)?;
+        super::check_scan(&shard, call.now, name)?;
         let freeze = |(_, id)| Ok((id, FrozenKeys::of(shard.store(), &wanted)?));
         let answer = shard.feed_end(call.now).map(|end| end.and_then(freeze));
         let (id, keys) = super::leave_feed(call, shard, slot(name), answer)?;

@@ -1,9 +1,11 @@
 //! How commands open a hash, by the rules for [expired elements](crate::types::expiring).
 
 use crate::commands::{Call, Result};
-use crate::effect::Kind;
+use crate::effect::{Kind, decode, encode};
 use crate::transaction::Transaction;
+use crate::transaction::postponing::Later;
 use crate::types::expiring::Expiring;
+use crate::types::fields::effect::Field;
 use crate::types::{Opened, fields};
 
 impl<'k> Expiring<'k> for Opened<'k> {
@@ -45,4 +47,16 @@ pub(crate) fn copy_of_field(transaction: &mut Transaction, key: &[u8], name: &[u
     transaction.pay(hash.fields().search_cost() + 8 * name.len())?;
     let hash = hash.without_expired_among(transaction, key, std::iter::once(name))?;
     Ok(hash.fields().get(name).map(<[u8]>::to_vec))
+}
+
+/// Gives the fields that `body` edits their `later` expiries.
+pub(crate) fn postpone_fields(transaction: &mut Transaction, key: &[u8], body: &[u8], later: Later) -> Result {
+    let (hash, mut edits) = (Opened::peek(transaction, key)?, Vec::new());
+    for (Field { name, expires_at, .. }, _) in decode::<Field>(body) {
+        let field = hash.fields().field(name);
+        if let Some(at) = later(expires_at, field.expires_at) {
+            encode(&Field { expires_at: Some(at), ..field }, &mut edits);
+        }
+    }
+    hash.write(transaction, &edits)
 }

@@ -29,7 +29,7 @@ type Args<'a> = &'a [&'a [u8]];
 /// `HEXPIRE`, `HPEXPIRE`, `HEXPIREAT` and `HPEXPIREAT`.
 pub(super) fn hexpire(call: Call, format: TimeFormat) -> Result {
     let (options, counted) = split_at_fields(&call.args[2..])?;
-    let (conditions, names) = (Conditions::parse(options)?, after_count(counted, 1, BAD_COUNT)?);
+    let (conditions, names) = (Conditions::parse(options, &call)?, after_count(counted, 1, BAD_COUNT)?);
     let (new, now_ms) = (format.deadline_from(0, call.args[1], &call)?, call.transaction.now_ms());
     revise(call, names, |field, out| {
         let is_allowed = conditions.allow(field.expires_at, new);

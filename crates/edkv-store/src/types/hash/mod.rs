@@ -5,6 +5,7 @@ mod commands;
 mod expiry;
 
 pub(super) use self::access::copy_of_field;
+pub(crate) use self::access::postpone_fields;
 pub(crate) use self::commands::COMMANDS;
 use super::fields::effect::Field;
 use crate::effect::decode;

@@ -7,6 +7,7 @@ use super::id::StreamId;
 use super::layout::{Group, GroupNames, Pending, Stream, put, state, write_entry};
 use crate::commands::arguments::{integer, integer_from, keyword};
 use crate::commands::{Call, Error, Result, shown};
+use crate::transaction::Overdraft;
 use crate::types::ordered::SEARCH_COST;
 use crate::types::ordered::effect::Edits;
 
@@ -127,7 +128,7 @@ pub(super) fn xclaim(mut call: Call) -> Result {
     }
     drop(seen);
     let edits = claims.finish(&mut call, &stream)?;
-    stream.write(call.transaction, edits)
+    call.transaction.on_overdraft(Overdraft::FOR_CLAIMS, |transaction| stream.write(transaction, edits))
 }
 
 pub(super) fn xautoclaim(mut call: Call) -> Result {
@@ -166,5 +167,5 @@ pub(super) fn xautoclaim(mut call: Call) -> Result {
     let edits = claims.finish(&mut call, &stream)?;
     call.out.array(deleted.len());
     deleted.into_iter().for_each(|id| id.write(call.out));
-    stream.write(call.transaction, edits)
+    call.transaction.on_overdraft(Overdraft::FOR_CLAIMS, |transaction| stream.write(transaction, edits))
 }

@@ -11,6 +11,7 @@ use super::id::StreamId;
 use super::layout::{Consumer, Group, GroupNames, Pending, Stream, put, write_entries, write_entry};
 use crate::commands::arguments::{integer, keyword, timeout_ms};
 use crate::commands::{Call, Error, Result, shown};
+use crate::transaction::Overdraft;
 use crate::transaction::{Blocked, Want};
 use crate::types::ordered::SEARCH_COST;
 use crate::types::ordered::effect::Edits;
@@ -180,14 +181,16 @@ pub(super) fn xreadgroup(mut call: Call) -> Result {
             None => delivery.of_new_entries(call, &stream, state, &mut edits)?,
             Some(after) => delivery.again(call, &stream, after, &mut edits).map(|()| false)?,
         };
-        // `NOACK` is how a full node is drained. Its consumer owns no entry, and so can do without a record.
+        // `NOACK` drains a full node with no overdraft. Its consumer owns no entry, and so can do without a record.
         let is_draining = options.no_ack && call.transaction.is_full();
         if !is_draining || stream.get::<Consumer>(&group.consumers().end(consumer)).is_some() {
             group.touch(&mut edits, &stream, consumer, call.transaction.now_ms(), got_new && !options.no_ack)?;
         }
         match is_draining {
             true => call.transaction.renumber(|transaction| stream.write(transaction, edits))?,
-            false => stream.write(call.transaction, edits)?,
+            false => {
+                call.transaction.on_overdraft(Overdraft::FOR_READS, |transaction| stream.write(transaction, edits))?
+            }
         }
         Ok(got_new || histories[place].is_some())
     })?;

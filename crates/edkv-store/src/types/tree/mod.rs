@@ -14,8 +14,12 @@ mod tests;
 use std::cmp::Ordering;
 
 pub(crate) use self::descent::{ALWAYS_CACHED, Descent};
+use self::leaf::Leaf;
 use self::node::{Branch, Items, MAX_CHILDREN, MAX_MEMBERS, Node, search};
 use crate::record::allocation;
+
+/// How many members to [append](Tree::append) at a time. Such a leaf takes a few more before it splits.
+pub(crate) const NEW_LEAF: usize = MAX_MEMBERS - leaf::SPARE;
 
 /// A member's place in the order: by prefix, and then by name. Most comparisons need only the prefixes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,6 +99,18 @@ impl<T: Item> Tree<T> {
         let old = root.insert(member);
         self.settle();
         old
+    }
+
+    /// Whether the tree has branches, and `members` are in order after all of its own.
+    pub(super) fn may_append(&self, members: &[T]) -> bool {
+        let last = || self.at([self.len() - 1]);
+        self.len() > MAX_MEMBERS && last().chain(members).is_sorted_by(|one, next| one.compare(next.key()).is_lt())
+    }
+
+    /// Adds [`NEW_LEAF`] members that it [may](Self::may_append), as one leaf.
+    pub(super) fn append(&mut self, members: Vec<T>) {
+        self.root.as_mut().expect("it has branches").append_leaf(Node::new(Items::Leaf(members.into())));
+        self.settle();
     }
 
     pub(super) fn remove(&mut self, key: SortKey) -> Option<T> {
@@ -228,10 +244,36 @@ impl<T: Item> Tree<T> {
         }
     }
 
+    /// Every member, in order. This lets go of each node as it passes it, so that edits of a clone soon need no copies.
+    pub(super) fn into_members(self) -> IntoMembers<T> {
+        IntoMembers { later: Vec::from_iter(self.root.map(|root| root.items)), leaf: None, next: 0 }
+    }
+
     /// Up to `limit` members whose extent is `wanted`. If a member's extent is wanted, any that includes it must be.
     pub(super) fn find(&self, wanted: impl Fn(T::Extent) -> bool + Copy, limit: usize) -> Vec<&T> {
         let mut found = Vec::new();
         self.root.iter().for_each(|root| root.find(wanted, limit, &mut found));
         found
+    }
+}
+
+/// See [`Tree::into_members`].
+pub(crate) struct IntoMembers<T: Item> {
+    /// The subtrees after the present leaf, last first.
+    later: Vec<Items<T>>,
+    leaf: Option<Leaf<T>>,
+    next: usize,
+}
+
+impl<T: Item> IntoMembers<T> {
+    pub(crate) fn next(&mut self) -> Option<&T> {
+        while self.leaf.as_ref().is_none_or(|leaf| self.next == leaf.len()) {
+            match self.later.pop()? {
+                Items::Leaf(leaf) => (self.leaf, self.next) = (Some(leaf), 0),
+                Items::Branch(branch) => self.later.extend(branch.children.iter().rev().map(|it| it.items.clone())),
+            }
+        }
+        self.next += 1;
+        self.leaf.as_ref().map(|leaf| &leaf[self.next - 1])
     }
 }

@@ -72,6 +72,20 @@ impl<T: Item> Node<T> {
         old.inspect(|old| self.uncount(old))
     }
 
+    /// Adds `leaf` after the last leaf below this branch. May leave this node too wide.
+    pub(super) fn append_leaf(&mut self, leaf: Self) {
+        self.summary = self.summary.join(leaf.summary);
+        let Items::Branch(branch) = &mut self.items else { unreachable!("a leaf has no children") };
+        let (last, branch) = (branch.children.len() - 1, Arc::make_mut(branch));
+        if let Items::Branch(_) = branch.children[last].items {
+            branch.children[last].append_leaf(leaf);
+            branch.settle(last);
+        } else {
+            branch.insert_child(last + 1, leaf);
+            branch.prefixes = prefixes_of(&branch.children);
+        }
+    }
+
     /// The node must have other members. May leave this node too narrow: the caller merges it.
     pub(super) fn remove(&mut self, key: SortKey) -> Option<T> {
         let old = match &mut self.items {
@@ -246,11 +260,15 @@ impl<T: Item> Branch<T> {
     fn split_if_overfull(&mut self, at: usize) {
         if self.children[at].items.is_overfull() {
             let right = self.children[at].split();
-            if self.children.len() == self.children.capacity() {
-                self.children.reserve_exact(SPARE.min(self.children.len()));
-            }
-            self.children.insert(at + 1, right);
+            self.insert_child(at + 1, right);
         }
+    }
+
+    fn insert_child(&mut self, at: usize, child: Node<T>) {
+        if self.children.len() == self.children.capacity() {
+            self.children.reserve_exact(SPARE.min(self.children.len()));
+        }
+        self.children.insert(at, child);
     }
 
     /// Merges each child that is too narrow with a neighbour, while it has one. Then renews the prefixes.

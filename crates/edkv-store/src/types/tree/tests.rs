@@ -56,3 +56,25 @@ fn the_tree_and_its_old_clones_match_a_sorted_list() {
     }
     assert_eq!(deepest, 3);
 }
+
+#[test]
+fn appended_leaves_keep_the_rules_and_come_back_in_order() {
+    let member = |number: usize| Member::new(&number.to_be_bytes(), (number / 3) as f64, Some(number as u64 % 1000));
+    let mut tree = Tree::EMPTY;
+    for number in 0..=MAX_MEMBERS {
+        assert!(!tree.may_append(&[member(number)]));
+        tree.insert(member(number));
+    }
+    let before = tree.clone();
+    while tree.len() < 130_000 {
+        let leaf = Vec::from_iter((tree.len()..).take(NEW_LEAF).map(member));
+        assert!(tree.may_append(&leaf));
+        tree.append(leaf);
+    }
+    let len = tree.len();
+    assert!(!tree.may_append(&[member(len - 1)]) && !tree.may_append(&[member(len + 1), member(len)]));
+    assert_eq!([&before, &tree].map(|it| check(it.root.as_ref().unwrap(), true)), [2, 4]);
+    let mut members = tree.into_members();
+    assert!((0..len).all(|number| members.next().unwrap().key() == member(number).key()));
+    assert!(members.next().is_none());
+}

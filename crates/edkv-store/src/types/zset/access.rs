@@ -5,13 +5,15 @@ use std::ops::Range;
 
 use either::Either;
 
-use super::effect::{EDIT_COST, Edit};
+use super::edit::Edit;
+use super::effect::EDIT_COST;
 use super::packed;
 use super::value::{Member, Members, SortedSet};
 use crate::buffer::Buffer;
 use crate::commands::{Error, Result};
-use crate::effect::{Change, Kind};
+use crate::effect::{Change, Kind, decode};
 use crate::record::{Indexed, Kept, Record};
+use crate::transaction::postponing::Later;
 use crate::transaction::{Transaction, check_sizes};
 use crate::types::expiring::{self, Expiring};
 use crate::types::tree::{Item, Tree};
@@ -141,6 +143,18 @@ pub(super) fn open(transaction: &mut Transaction, key: &[u8]) -> Result<OpenSet>
 /// Removes every expired member, if `key` holds a sorted set.
 pub(crate) fn remove_expired_members(transaction: &mut Transaction, key: &[u8]) -> Result {
     OpenSet::new(transaction.get(key)?.map(Record::keep)).without_expired(transaction, key).map(drop)
+}
+
+/// Gives the members that `body` edits their `later` expiries.
+pub(crate) fn postpone_members(transaction: &mut Transaction, key: &[u8], body: &[u8], later: Later) -> Result {
+    let set = peek(transaction, key)?;
+    let postponed = |(Edit { name, state }, _)| {
+        let (score, in_force) = set.members().state(name)?;
+        later(state?.1, in_force).map(|at| Edit { name, state: Some((score, Some(at))) })
+    };
+    let edits: Vec<_> = decode::<Edit>(body).filter_map(postponed).collect();
+    drop(set);
+    write(transaction, key, edits)
 }
 
 /// Like [`open`], for an input of a union or an intersection. That may be a plain set, whose scores count as 1.

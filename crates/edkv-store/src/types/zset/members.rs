@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 use super::access::{self, open, open_members, peek};
-use super::effect::Edit;
+use super::edit::Edit;
 use super::score::{self, Listing, write_score};
 use super::value::{Member, Members, entry_of};
 use crate::buffer::Buffer;

@@ -5,6 +5,7 @@
 
 mod access;
 mod combine;
+mod edit;
 pub(crate) mod effect;
 mod geo;
 mod members;
@@ -13,6 +14,7 @@ mod ranges;
 pub(crate) mod score;
 mod value;
 
+pub(crate) use self::access::postpone_members;
 pub(super) use self::access::remove_expired_members;
 pub(crate) use self::score::{format as format_score, parse as parse_score, sortable};
 #[cfg(test)]

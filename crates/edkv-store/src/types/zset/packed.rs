@@ -1,6 +1,6 @@
 //! A small sorted set: one [`Edit`] for each member, in order. A set that outgrows this never converts back.
 
-use super::effect::{Edit, skim};
+use super::edit::{Edit, skim};
 use crate::effect::{Decode, decode};
 use crate::record::NEVER;
 use crate::types::{is_same_name, splice};

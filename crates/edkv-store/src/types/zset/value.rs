@@ -2,15 +2,19 @@
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
+
+use super::edit::Edit;
 use super::packed::{self, Entry};
 use super::score::sortable;
 use crate::buffer::Buffer;
 use crate::effect::Change;
 use crate::record::{NEVER, New, Record, usual_memory};
-use crate::table::{Hasher, Table};
+use crate::table::prefetch::{Prefetch, prefetch_all};
+use crate::table::{Hasher, Key, Table};
 use crate::types::Value;
 use crate::types::expiring::{Expiries, Name};
-use crate::types::tree::{Item, SortKey, Tree};
+use crate::types::tree::{Item, NEW_LEAF, SortKey, Tree};
 
 /// A sorted set in either form.
 #[derive(Clone, Copy)]
@@ -148,12 +152,45 @@ impl SortedSet {
 
     /// Gives the member called `name` a score and an expiry, or removes it. Returns what it had before.
     pub(super) fn set(&mut self, name: &[u8], state: Option<(f64, Option<u64>)>) -> Option<(f64, Option<u64>)> {
-        let mut record = Buffer::new();
-        let new = state.map(|(score, at)| New::pack(&Change::string(name, &score.to_le_bytes(), at), &mut record));
-        let old = self.by_name.set(self.by_name.key(name), new, |old| (entry_of(old).1, old.expires_at()));
-        let long_name_memory = Name::memory(name);
+        let old = self.set_by_name(self.by_name.key(name), state);
         let old_key = old.map(|(score, _)| SortKey { prefix: sortable(score), name });
         self.by_score.exchange(old_key, state.map(|(score, expires_at)| Member::new(name, score, expires_at)));
+        old
+    }
+
+    /// Like [`Self::set`] for each of `edits`, and gives `undo` each inverse. Members that go at the end in order, as those of a
+    /// snapshot do, are added a leaf at a time.
+    #[inline(never)]
+    pub(super) fn set_many<'a>(&mut self, edits: &mut impl Iterator<Item = Edit<'a>>, mut undo: impl FnMut(Edit<'a>)) {
+        loop {
+            let batch: ArrayVec<_, NEW_LEAF> = edits.take(NEW_LEAF).map(|it| (self.by_name.key(it.name), it)).collect();
+            batch.iter().for_each(|(key, _)| self.by_name.prefetch_first_node(key.hash));
+            prefetch_all(&self.by_name, batch.iter().map(|(key, _)| Prefetch::of_element(key.hash)));
+            let mut leaf = Vec::with_capacity(NEW_LEAF);
+            leaf.extend(batch.iter().map_while(|(_, it)| it.state.map(|(score, at)| Member::new(it.name, score, at))));
+            if leaf.len() == NEW_LEAF && self.by_score.may_append(&leaf) {
+                self.by_score.append(leaf);
+                for &(key, Edit { name, state }) in &batch {
+                    let old = self.set_by_name(key, state);
+                    old.inspect(|&(score, _)| _ = self.by_score.remove(SortKey { prefix: sortable(score), name }));
+                    undo(Edit { name, state: old });
+                }
+            } else {
+                batch.iter().for_each(|&(_, Edit { name, state })| undo(Edit { name, state: self.set(name, state) }));
+            }
+            if !batch.is_full() {
+                return;
+            }
+        }
+    }
+
+    /// The part of [`Self::set`] that leaves the tree alone.
+    #[inline(always)]
+    fn set_by_name(&mut self, key: Key, state: Option<(f64, Option<u64>)>) -> Option<(f64, Option<u64>)> {
+        let (name, mut record) = (key.bytes, Buffer::new());
+        let new = state.map(|(score, at)| New::pack(&Change::string(name, &score.to_le_bytes(), at), &mut record));
+        let old = self.by_name.set(key, new, |old| (entry_of(old).1, old.expires_at()));
+        let long_name_memory = Name::memory(name);
         if old.is_some() {
             self.name_bytes -= name.len();
             self.long_name_memory -= long_name_memory;

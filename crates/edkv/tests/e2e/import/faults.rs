@@ -1,30 +1,70 @@
 //! Imports during which edkv, the source or the import itself fails.
 
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::{io, thread};
 
 use anyhow::{Context, Result};
-use edkv_lab::{Cluster, Options, wait_until};
+use edkv_lab::{Cluster, Options, wait_for, wait_until};
 use edkv_wire::resp::Reply;
 use edkv_wire::slot;
 
 use super::redis::{REDIS, Redis, Server, VALKEY};
-use super::{Import, key_count};
-use crate::support::{Router, bulk, losing, ok, ready_to_lose, single, small, start};
+use super::{Import, as_import, key_count, standby};
+use crate::support::{Router, bulk, losing, ok, single, small, start};
 
 fn keys_on(cluster: &Cluster, node: &str, pattern: &str) -> Result<usize> {
     Ok(cluster.node(node).connect()?.call(&["KEYS", pattern, "LOCAL"])?.as_array().context("KEYS was refused")?.len())
+}
+
+/// Starts an import, none of whose keys `a0` can replicate. The import changes no key until its note is durable, so its next
+/// connection to the source is held until `a0` has been cut off.
+fn start_with_a0_cut_off(cluster: &Cluster, redis: &Redis) -> Result<Import> {
+    let source = redis.servers[0].address;
+    let gate = TcpListener::bind((source.ip(), 0))?;
+    gate.set_nonblocking(true)?;
+    let import = Import::spawn(&mut Import::command(cluster, &gate.local_addr()?.to_string(), &[])?)?;
+    let held = loop {
+        let (connection, _) = wait_for("a connection of the import", || Ok(gate.accept()?))?;
+        let notes = wait_for("the note", || {
+            cluster
+                .node("a0")
+                .connect()?
+                .call(&["ED.NOTE", ""])?
+                .as_array()
+                .map(<[_]>::to_vec)
+                .context("it is not durable")
+        })?;
+        if notes[0] != bulk("") {
+            break connection;
+        }
+        forward(connection, source)?;
+    };
+    assert_eq!(keys_on(cluster, "a0", "*")?, 0);
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    forward(held, source)?;
+    gate.set_nonblocking(false)?;
+    thread::spawn(move || gate.incoming().try_for_each(|connection| forward(connection?, source)));
+    Ok(import)
+}
+
+fn forward(client: TcpStream, to: SocketAddr) -> io::Result<()> {
+    let server = TcpStream::connect(to)?;
+    for (mut from, mut to) in [(client.try_clone()?, server.try_clone()?), (server, client)] {
+        to.set_nodelay(true)?;
+        thread::spawn(move || io::copy(&mut from, &mut to).and_then(|_| to.shutdown(Shutdown::Write)));
+    }
+    Ok(())
 }
 
 /// Every write succeeds and reads back, so only a sync can tell the import that nothing has been replicated.
 #[test]
 #[ignore = "cargo xtask compat"]
 fn writes_that_a_failover_loses_are_done_again() -> Result<()> {
-    let cluster = ready_to_lose()?;
+    let cluster = standby(losing())?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     (0..500).try_for_each(|n| redis.call(&["SET", &n.to_string(), "x"]).map(drop))?;
-    cluster.change_network(|network| network.isolate(&["a0"]));
-    let import = Import::start(&cluster, &redis, &[])?;
+    let import = start_with_a0_cut_off(&cluster, &redis)?;
     wait_until("a0 to hold every key", || Ok(keys_on(&cluster, "a0", "*")? == 500))?;
     cluster.node("a0").kill();
     let ended = import.expect(0)?;
@@ -36,12 +76,11 @@ fn writes_that_a_failover_loses_are_done_again() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_killed_import_leaves_no_partial_key_and_the_next_run_finishes() -> Result<()> {
-    let cluster = start(Options { shards: 1, ..losing() })?;
+    let cluster = standby(Options { shards: 1, ..losing() })?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     redis.grow("HSET", "hash", 2000)?;
     redis.call(&["EXPIRE", "hash", "9000"])?;
-    cluster.change_network(|network| network.isolate(&["a0"]));
-    let import = Import::start(&cluster, &redis, &[])?;
+    let import = start_with_a0_cut_off(&cluster, &redis)?;
     // The expiry is the last write before the sync, which cannot succeed.
     let mut a0 = cluster.node("a0").connect()?;
     wait_until("a temporary key with an expiry", || {
@@ -60,10 +99,10 @@ fn a_killed_import_leaves_no_partial_key_and_the_next_run_finishes() -> Result<(
 
 /// Fills edkv with keys that begin with `prefix`, and returns whether an import of 5 MB then succeeds.
 fn fits_after_filling(prefix: &str, flags: &[&str]) -> Result<bool> {
-    let cluster = start(Options { shards: 1, max_memory: Some(128 << 20), ..single() })?;
+    let cluster = standby(Options { shards: 1, max_memory: Some(128 << 20), ..single() })?;
     let (redis, value) = (Redis::single(&cluster, REDIS, &[])?, "x".repeat(100_000));
     (0..50).try_for_each(|n| redis.call(&["SET", &n.to_string(), &value]).map(drop))?;
-    let mut router = Router::new(&cluster);
+    let mut router = as_import(&cluster)?;
     for n in 0.. {
         if router.call(&["SET", &format!("{prefix}{n}"), &value])? != ok() {
             break;
@@ -84,13 +123,13 @@ fn abandoned_temporary_keys_leave_the_next_import_room() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn an_import_waits_for_the_room_that_its_deletes_free() -> Result<()> {
     const DISK_BYTES: u64 = 64 << 30;
-    let cluster = start(Options { shards: 1, ..single() })?;
-    let (redis, node, mut router) = (Redis::single(&cluster, REDIS, &[])?, cluster.node("a0"), Router::new(&cluster));
+    let cluster = standby(Options { shards: 1, ..single() })?;
+    let (redis, node, mut router) = (Redis::single(&cluster, REDIS, &[])?, cluster.node("a0"), as_import(&cluster)?);
     redis.call(&["SET", "new", &"x".repeat(100_000)])?;
     router.call(&["SET", "gone", "old"])?;
     node.take_free_space(DISK_BYTES)?;
     wait_until("the disk to be full", || Ok(node.status()?.disk.is_full))?;
-    let import = Import::start(&cluster, &redis, &["--delete", "--undo-later-writes"])?;
+    let import = Import::start(&cluster, &redis, &["--delete"])?;
     wait_until("the delete", || Ok(router.call(&["EXISTS", "gone"])? == Reply::Int(0)))?;
     // On a busy machine this wait may miss a bug, but cannot fail wrongly.
     std::thread::sleep(std::time::Duration::from_secs(1));
@@ -102,7 +141,7 @@ fn an_import_waits_for_the_room_that_its_deletes_free() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn keys_that_an_import_is_to_delete_leave_it_room() {
-    let fits = fits_after_filling("gone:", &["--replace", "--delete", "--undo-later-writes"]).unwrap();
+    let fits = fits_after_filling("gone:", &["--replace", "--delete"]).unwrap();
     assert!(fits, "the import copies before it deletes");
 }
 
@@ -113,10 +152,8 @@ fn an_import_beside_other_writers_outlasts_a_failure_of_each_node() -> Result<()
     let redis = Redis::cluster(&cluster, VALKEY, &[])?;
     redis.populate(3000)?;
     redis.grow("ZADD", "large zset", 100_000)?;
-    let (mut import, is_over) = (
-        Import::start(&cluster, &redis, &["--keys-per-second", "3000", "--undo-later-writes"])?,
-        AtomicBool::new(false),
-    );
+    let (mut import, is_over) =
+        (Import::start(&cluster, &redis, &["--keys-per-second", "3000", "--only-missing"])?, AtomicBool::new(false));
     let confirmed = thread::scope(|scope| {
         let writer = scope.spawn(|| {
             let (mut router, mut confirmed) = (Router::new(&cluster), Vec::new());
@@ -153,7 +190,7 @@ fn an_import_beside_other_writers_outlasts_a_failure_of_each_node() -> Result<()
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_key_that_keeps_changing_is_never_reported_as_verified() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     redis.populate(100)?;
     // Under the limit a pass takes a second, in which the loop below changes the key many times.
@@ -175,7 +212,7 @@ fn a_key_that_keeps_changing_is_never_reported_as_verified() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_slot_that_moves_in_the_source_fails_the_import() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::cluster(&cluster, REDIS, &[])?;
     redis.populate(100)?;
     let [first, .., last] = &redis.servers[..] else { unreachable!() };
@@ -205,7 +242,7 @@ fn a_slot_that_moves_in_the_source_fails_the_import() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_source_that_restarts_empty_fails_the_import_and_deletes_nothing() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let mut redis = Redis::single(&cluster, REDIS, &[])?;
     redis.populate(100)?;
     Import::start(&cluster, &redis, &[])?.expect(0)?;
@@ -232,7 +269,7 @@ fn start_slowly(cluster: &Cluster, redis: &Redis, flags: &[&str], command: &str)
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_source_that_is_flushed_fails_the_import_and_deletes_nothing() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     for (during, flush) in [("exists", &["FLUSHALL"][..]), ("scan", &["FLUSHDB"]), ("scan", &["SWAPDB", "0", "1"])] {
         redis.populate(100)?;
@@ -249,7 +286,7 @@ fn a_source_that_is_flushed_fails_the_import_and_deletes_nothing() -> Result<()>
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_writer_that_was_not_stopped_fails_the_import() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, VALKEY, &[])?;
     redis.populate(100)?;
     redis.call(&["SET", "expires meanwhile", "x", "PX", "1500"])?;
@@ -271,7 +308,7 @@ fn a_writer_that_was_not_stopped_fails_the_import() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_write_is_noticed_though_a_save_or_a_reset_of_the_statistics_follows() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     let server = &redis.servers[0];
     redis.populate(100)?;
@@ -291,7 +328,7 @@ fn a_write_is_noticed_though_a_save_or_a_reset_of_the_statistics_follows() -> Re
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_source_that_was_a_replica_for_a_while_fails_the_import_and_deletes_nothing() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     let (source, empty) = (&redis.servers[0], Server::start(&cluster, REDIS, 1, &["--repl-diskless-sync-delay", "0"])?);
     redis.populate(100)?;
@@ -311,7 +348,7 @@ fn a_source_that_was_a_replica_for_a_while_fails_the_import_and_deletes_nothing(
 #[test]
 #[ignore = "cargo xtask compat"]
 fn an_address_that_leads_to_another_server_fails_the_import_and_deletes_nothing() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::cluster(&cluster, REDIS, &[])?;
     redis.populate(100)?;
     Import::start(&cluster, &redis, &[])?.expect(0)?;
@@ -327,7 +364,7 @@ fn an_address_that_leads_to_another_server_fails_the_import_and_deletes_nothing(
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_seed_that_has_not_heard_of_a_master_fails_the_import() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::cluster(&cluster, REDIS, &[])?;
     let (new, id) = add_master(&cluster, &redis)?;
     let (seed, old) = (&redis.servers[0], redis.owner(b"a"));
@@ -345,7 +382,7 @@ fn a_seed_that_has_not_heard_of_a_master_fails_the_import() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_slot_that_is_taken_from_a_master_without_its_knowledge_fails_the_import() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::cluster(&cluster, REDIS, &[])?;
     redis.populate(100)?;
     let (new, id) = add_master(&cluster, &redis)?;
@@ -376,14 +413,14 @@ fn add_master(cluster: &Cluster, redis: &Redis) -> Result<(Server, String)> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_replica_is_refused_since_it_may_be_behind() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     redis.populate(100)?;
     let import = start_slowly(&cluster, &redis, &[], "scan")?;
     redis.servers[0].call(&["REPLICAOF", &redis.servers[0].address.ip().to_string(), "9099"])?;
     import.expect(1)?.says("it is a replica");
 
-    let mut router = Router::new(&cluster);
+    let mut router = as_import(&cluster)?;
     router.call(&["SET", "string:1", "newer"])?;
     Import::start(&cluster, &redis, &["--replace"])?.expect(1)?.says("it is a replica");
     assert_eq!(router.call(&["GET", "string:1"])?, bulk("newer"));
@@ -393,7 +430,7 @@ fn a_replica_is_refused_since_it_may_be_behind() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn full_memory_stops_the_import_until_there_is_room() -> Result<()> {
-    let cluster = start(Options { max_memory: Some(128 << 20), ..single() })?;
+    let cluster = standby(Options { max_memory: Some(128 << 20), ..single() })?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     (0..1500).try_for_each(|n| redis.call(&["SET", &n.to_string(), &"x".repeat(100_000)]).map(drop))?;
     Import::start(&cluster, &redis, &["--rate", "1GB"])?.expect(1)?.says("OOM");
@@ -406,12 +443,12 @@ fn full_memory_stops_the_import_until_there_is_room() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn an_import_that_does_not_fit_even_after_its_deletes_fails_and_keeps_what_the_source_has() -> Result<()> {
-    let cluster = start(Options { max_memory: Some(128 << 20), ..single() })?;
+    let cluster = standby(Options { max_memory: Some(128 << 20), ..single() })?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     (0..1500).try_for_each(|n| redis.call(&["SET", &n.to_string(), &"x".repeat(100_000)]).map(drop))?;
-    let mut router = Router::new(&cluster);
+    let mut router = as_import(&cluster)?;
     ["7", "gone"].iter().try_for_each(|key| router.call(&["SET", key, "old"]).map(drop))?;
-    Import::start(&cluster, &redis, &["--delete", "--undo-later-writes", "--rate", "1GB"])?.expect(1)?.says("OOM");
+    Import::start(&cluster, &redis, &["--delete", "--rate", "1GB"])?.expect(1)?.says("OOM");
     assert_eq!([router.call(&["EXISTS", "7"])?, router.call(&["EXISTS", "gone"])?], [Reply::Int(1), Reply::Int(0)]);
     Ok(())
 }
@@ -420,7 +457,7 @@ fn an_import_that_does_not_fit_even_after_its_deletes_fails_and_keeps_what_the_s
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_value_that_expires_while_it_is_copied_still_replaces_the_old_value() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     cluster.node("a0").set_clock_offset(1)?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     redis.populate(2)?;
@@ -439,7 +476,7 @@ fn a_value_that_expires_while_it_is_copied_still_replaces_the_old_value() -> Res
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_source_that_is_still_loading_is_refused() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, REDIS, &["--rdbcompression", "no"])?;
     (0..1000).try_for_each(|n| redis.call(&["SET", &n.to_string(), &"x".repeat(1024)]).map(drop))?;
     for command in [&["SELECT", "3"][..], &["SET", "elsewhere", "3"], &["SAVE"]] {
@@ -472,19 +509,19 @@ fn a_valkey_that_refuses_exists_fails_the_import() -> Result<()> {
 }
 
 fn a_refusal_of_exists_fails_the_import(program: &str) -> Result<()> {
-    let cluster = start(single())?;
-    let (redis, mut router) = (Redis::single(&cluster, program, &[])?, Router::new(&cluster));
+    let cluster = standby(single())?;
+    let (redis, mut router) = (Redis::single(&cluster, program, &[])?, as_import(&cluster)?);
     redis.call(&["SET", "ours:kept", "x"])?;
     for key in ["ours:stale", "theirs"] {
         router.call(&["SET", key, "x"])?;
     }
     redis.call(&["ACL", "SETUSER", "default", "-exists"])?;
-    Import::start(&cluster, &redis, &["--delete", "--undo-later-writes"])?.expect(1)?.says("'exists'");
+    Import::start(&cluster, &redis, &["--delete"])?.expect(1)?.says("'exists'");
     assert_eq!(key_count(&cluster)?, 3);
 
     // A key that the user may not read is still none of the import's concern.
     redis.call(&["ACL", "SETUSER", "default", "+exists", "resetkeys", "~ours:*"])?;
-    Import::start(&cluster, &redis, &["--delete", "--undo-later-writes"])?.expect(0)?.says("Deleted 1 keys");
+    Import::start(&cluster, &redis, &["--delete"])?.expect(0)?.says("Deleted 1 keys");
     assert_eq!((router.call(&["EXISTS", "ours:stale"])?, key_count(&cluster)?), (Reply::Int(0), 2));
     Ok(())
 }

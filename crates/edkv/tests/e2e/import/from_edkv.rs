@@ -9,9 +9,10 @@ use edkv_lab::{Cluster, Options};
 use edkv_wire::resp::{Reply, RequestParser};
 
 use super::queues::{KEYS, add_lists_sets_and_streams, describe, on_edkv};
-use super::{Import, key_count};
+use super::{Import, key_count, promote, standby};
+use crate::placement::splits::split;
+use crate::security::users::{change, log_in, say};
 use crate::support::{Records, Router, address, bulk, receipt, single, small, start, wait_until};
-use crate::users::{change, log_in, say};
 
 /// The whole of `INFO` at commit `0699a59`, whichever section is asked for.
 const EARLIEST_INFO: &str = "# Server\r\nredis_version:7.0.15\r\nredis_mode:cluster\r\nedkv_version:0.1.0\r\nedkv_node:a0\r\n\r\n\
@@ -81,7 +82,7 @@ fn slow_import(cluster: &Cluster, from: &str, flags: &[&str]) -> Result<Import> 
 
 #[test]
 fn a_cluster_is_copied_exactly_with_the_expiries_of_its_members() -> Result<()> {
-    let (source, cluster) = (start(small())?, start(Options { shards: 5, ..single() })?);
+    let (source, cluster) = (start(small())?, standby(Options { shards: 5, ..single() })?);
     let (mut old, mut new, records) = (Router::new(&source), Router::new(&cluster), Records::small(0..300));
     old.save(&records)?;
     old.call(&["HSET", "driver", "name", "ann"])?;
@@ -101,6 +102,7 @@ fn a_cluster_is_copied_exactly_with_the_expiries_of_its_members() -> Result<()> 
     let times = new.call(&["ED.ZEXPIRES", "drivers", "ann", "nobody", "0"])?;
     assert!(matches!(times.as_array(), Some([Reply::Int(-1), Reply::Int(-2), Reply::Int(1_000_000_000_000..)])));
 
+    promote(&cluster)?;
     new.call(&["ED.ZADD", "drivers", "PX", "7000000", "2", "0"])?;
     import(&cluster, &address(&source, "b0"), &[])?.expect(1)?.names(&[("0\t\"drivers", "would be overwritten")]);
     Ok(())
@@ -122,14 +124,14 @@ fn lists_sets_and_streams_are_copied_with_their_groups_and_pending_entries() -> 
 
     new.call(&["XACK", "jobs", "billing", "20-1"])?;
     new.call(&["LSET", "long list", "2500", "changed"])?;
-    let differs = "it would be overwritten";
+    let differs = "another value or expiry, and keeps it";
     import(&cluster, &from, &[])?.expect(1)?.names(&[("0\t\"jobs", differs), ("0\t\"long list", differs)]);
     Ok(())
 }
 
 #[test]
 fn the_earliest_build_is_copied_although_keys_expire_meanwhile() -> Result<()> {
-    let (source, cluster, records) = (start(single())?, start(small())?, Records::small(0..100));
+    let (source, cluster, records) = (start(single())?, standby(small())?, Records::small(0..100));
     let mut old = Router::new(&source);
     old.save(&records)?;
     old.call(&["HSET", "driver", "name", "ann"])?;
@@ -145,7 +147,7 @@ fn a_write_to_the_source_shows_in_the_exit_code_and_a_flush_deletes_nothing() ->
         let (source, records) = (start(single())?, Records::small(0..100));
         let from = if is_earliest { as_earliest_build(&source)? } else { address(&source, "a0") };
         Router::new(&source).save(&records)?;
-        let cluster = start(single())?;
+        let cluster = standby(single())?;
         let running = slow_import(&cluster, &from, &["--match=record:*"])?;
         running.while_paused(|| receipt(&Router::new(&source).call(&["ED.SET", "late", "1", "DURABLE"])?).map(drop))?;
         running.expect(1)?.says("was written to");
@@ -173,8 +175,9 @@ fn a_change_of_leader_in_the_source_stops_the_import_and_a_rerun_finishes_it() -
 
 #[test]
 fn a_cluster_is_not_imported_into_itself() -> Result<()> {
-    let cluster = start(single())?;
-    import(&cluster, &address(&cluster, "a0"), &[])?.expect(1)?.says("name the same cluster");
+    for cluster in [start(single())?, standby(single())?] {
+        import(&cluster, &address(&cluster, "a0"), &[])?.expect(1)?.says("name the same cluster");
+    }
     Ok(())
 }
 
@@ -214,7 +217,7 @@ fn a_user_from_whom_scans_hide_keys_may_import_only_the_keys_that_it_names() -> 
 
 #[test]
 fn a_user_who_may_not_count_keys_runs_the_last_import_unless_it_has_none() -> Result<()> {
-    let (source, cluster, records) = (start(single())?, start(single())?, Records::small(0..20));
+    let (source, cluster, records) = (start(single())?, standby(single())?, Records::small(0..20));
     change(&mut source.node("a0").connect()?, "SETUSER import on >pw +@all ~record:*")?;
     log_in(source.node("a0"), "import")?;
     let last = || {
@@ -229,12 +232,12 @@ fn a_user_who_may_not_count_keys_runs_the_last_import_unless_it_has_none() -> Re
 
 #[test]
 fn a_claim_that_was_renewed_or_given_up_between_two_imports_is_copied() -> Result<()> {
-    let (source, cluster) = (start(single())?, start(single())?);
+    let (source, cluster) = (start(single())?, standby(single())?);
     let (mut old, mut new) = (source.node("a0").connect()?, cluster.node("a0").connect()?);
     say(&mut old, "XADD jobs 1-1 charge 7; XGROUP CREATE jobs billing 0; XREADGROUP GROUP billing ann STREAMS jobs >")?;
     for idle in [7_200_000, 0, 7_200_000] {
         assert_eq!(say(&mut old, &format!("XCLAIM jobs billing ann 0 1-1 IDLE {idle} JUSTID"))?, "[1-1]");
-        say(&mut old, "ED.SYNC jobs")?;
+        say(&mut old, "ED.SYNC jobs WHOLE")?;
         import(&cluster, &address(&source, "a0"), &["--replace"])?.expect(0)?;
         assert_eq!(say(&mut new, "XPENDING jobs billing IDLE 3600000 - + 1")? == "[]", idle == 0);
     }
@@ -243,14 +246,15 @@ fn a_claim_that_was_renewed_or_given_up_between_two_imports_is_copied() -> Resul
 
 #[test]
 fn the_last_import_undoes_no_write_if_it_is_run_again_after_the_cutover() -> Result<()> {
-    let (source, cluster) = (start(single())?, start(single())?);
+    let (source, cluster) = (start(single())?, standby(single())?);
     let (mut old, mut new, from) = (Router::new(&source), Router::new(&cluster), address(&source, "a0"));
     let last = ["--replace", "--delete"];
-    // Until the cluster is used, the last import may be repeated.
+    // Until the promotion, the last import may be repeated.
     for key in ["fare", "trip"] {
         old.call(&["ED.SET", key, "open", "DURABLE"])?;
         import(&cluster, &from, &last)?.expect(0)?;
     }
+    promote(&cluster)?;
     new.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
     new.call(&["ED.SET", "tip", "2", "DURABLE"])?;
     new.call(&["ED.DEL", "trip", "DURABLE"])?;
@@ -261,17 +265,17 @@ fn the_last_import_undoes_no_write_if_it_is_run_again_after_the_cutover() -> Res
     refused.names(&[("0\t\"fare", "overwritten"), ("0\t\"tip", "be deleted"), ("0\t\"trip", "added")]);
     let mut values = || ["fare", "tip", "trip"].iter().map(|key| new.call(&["GET", key])).collect::<Result<Vec<_>>>();
     assert_eq!(values()?, [bulk("paid"), bulk("2"), Reply::Nil]);
-    import(&cluster, &from, &["--replace", "--delete", "--undo-later-writes"])?.expect(0)?;
-    assert_eq!(values()?, [bulk("open"), Reply::Nil, bulk("open")]);
+    refused.says("need a standby");
     Ok(())
 }
 
-/// A source with the keys `fare` and `map`, and a cluster whose last import of `fare` has finished.
+/// A source with the keys `fare` and `map`, and a cluster that was promoted after its last import of `fare`.
 fn after_a_last_import() -> Result<(Cluster, Cluster, String)> {
-    let (source, cluster) = (start(single())?, start(single())?);
+    let (source, cluster) = (start(single())?, standby(single())?);
     let (mut old, from) = (Router::new(&source), address(&source, "a0"));
     ["fare", "map"].iter().try_for_each(|key| old.call(&["ED.SET", key, "old", "DURABLE"]).map(drop))?;
     import(&cluster, &from, &["--match=fare", "--replace", "--delete"])?.expect(0)?;
+    promote(&cluster)?;
     Ok((source, cluster, from))
 }
 
@@ -290,20 +294,24 @@ fn an_import_of_other_keys_leaves_the_cutover_guarded() -> Result<()> {
     let (_source, cluster, from) = after_a_last_import()?;
     let mut new = Router::new(&cluster);
     new.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
-    for flags in [&[][..], &["--replace"], &["--replace", "--delete"]] {
-        import(&cluster, &from, &[&["--match=map", "--undo-later-writes"], flags].concat())?.expect(0)?;
-        import(&cluster, &from, &["--match=fare", "--replace", "--delete"])?.expect(1)?;
+    import(&cluster, &from, &["--match=map", "--only-missing"])?.expect(0)?;
+    for flags in [&["--only-missing"][..], &[], &["--replace"], &["--replace", "--delete"]] {
+        import(&cluster, &from, flags)?.expect(1)?.names(&[("0\t\"fare", "")]);
         assert_eq!([new.call(&["GET", "fare"])?, new.call(&["GET", "map"])?], [bulk("paid"), bulk("old")]);
     }
     Ok(())
 }
 
+/// The import scans each shard of both clusters, which must then name its slots.
 #[test]
-fn the_writes_of_an_import_are_no_use_of_the_cluster() -> Result<()> {
-    let (source, cluster, from) = after_a_last_import()?;
-    import(&cluster, &from, &["--match=map"])?.expect(0)?;
-    Router::new(&source).call(&["ED.SET", "map", "new", "DURABLE"])?;
-    import(&cluster, &from, &["--match=map", "--replace"])?.expect(0)?;
-    Router::new(&cluster).call(&["ED.SET", "map", "own", "DURABLE"])?;
-    import(&cluster, &from, &["--match=map", "--replace"])?.expect(1).map(drop)
+fn an_import_between_clusters_that_have_been_split_has_every_key_and_no_other() -> Result<()> {
+    let (source, cluster) = (start(Options { shards: 1, ..single() })?, standby(Options { shards: 1, ..single() })?);
+    let mut old = source.node("a0").connect()?;
+    [&source, &cluster].into_iter().try_for_each(|it| split(it, &["--to", "3"]).map(drop))?;
+    (0..100).try_for_each(|number| say(&mut old, &format!("SET trip:{number} paid")).map(drop))?;
+    import(&cluster, &address(&source, "a0"), &["--replace"])?.expect(0)?;
+    (0..40).try_for_each(|number| say(&mut old, &format!("DEL trip:{number}")).map(drop))?;
+    import(&cluster, &address(&source, "a0"), &["--replace", "--delete"])?.expect(0)?;
+    assert_eq!(say(&mut cluster.node("a0").connect()?, "ED.DBSIZE")?, "60");
+    Ok(())
 }

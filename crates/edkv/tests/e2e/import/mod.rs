@@ -2,24 +2,27 @@
 
 mod cutover;
 mod faults;
+mod following;
 mod from_edkv;
+mod limited_users;
 mod queues;
 pub(crate) mod redis;
-mod unseen_writes;
+mod standbys;
 
 use std::fs;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use edkv_lab::{Authority, Cluster, Options};
+use edkv_lab::{Authority, Cluster, Connection, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use rustix::process::{Pid, Signal, kill_process};
 
 use self::queues::{add_lists_sets_and_streams, key_place};
 use self::redis::{REDIS, Redis, VALKEY};
-use crate::support::{Process, Router, bulk, single, small, start};
+use crate::backups::backup_and_inspect::edkv;
+use crate::support::{Process, Router, bulk, ok, single, small};
 
 /// An import that is running. Its output goes to files, so that no pipe can fill.
 struct Import {
@@ -62,6 +65,10 @@ impl Import {
         Ok(kill_process(pid, Signal::CONT)?)
     }
 
+    fn stderr(&self) -> Result<String> {
+        Ok(fs::read_to_string(self.dir.path().join("stderr"))?)
+    }
+
     #[track_caller]
     fn expect(mut self, code: i32) -> Result<Ended> {
         let status = self.process.wait_for_exit()?;
@@ -88,6 +95,39 @@ impl Ended {
             assert!(is_named, "{key} is not named for {why:?} in {:.2000}", self.stdout);
         }
     }
+}
+
+/// Starts a cluster with `edkv init --standby`.
+fn standby(options: Options) -> Result<Cluster> {
+    let cluster = Cluster::start_uninitialized(options)?;
+    cluster.init(&["--standby"])?;
+    cluster.wait_ready().map(|()| cluster)
+}
+
+fn promote(cluster: &Cluster) -> Result<()> {
+    edkv(cluster, &["promote", "--timeout=60s"], "", 0).map(drop)
+}
+
+/// The link of a standby.
+fn link_of(cluster: &Cluster) -> Result<String> {
+    let reply = Router::new(cluster).call(&["ED.ROLE", ""])?;
+    let Some([role, link, _]) = reply.as_array() else { anyhow::bail!("{reply:?}") };
+    anyhow::ensure!(*role == bulk("following"), "{reply:?}");
+    Ok(link.as_str().context("it has no link")?.to_owned())
+}
+
+/// A connection like those of an import that began under `link`.
+fn connect_as(node: &Node, link: &str) -> Result<Connection> {
+    let mut connection = wait_for("the node", || node.connect())?;
+    for request in [["ED.HOLD", "0"], ["ED.LINK", link], ["ED.HOLD", "30000"]] {
+        assert_eq!(connection.call(&request)?, ok());
+    }
+    Ok(connection)
+}
+
+/// A connection by which a lone standby gets what an earlier import might have left.
+fn as_import(cluster: &Cluster) -> Result<Connection> {
+    connect_as(cluster.node("a0"), &link_of(cluster)?)
 }
 
 /// How many keys edkv holds, temporary ones included.
@@ -126,7 +166,7 @@ fn add_unusual_keys(redis: &Redis) -> Result<()> {
 }
 
 fn copies_everything(program: &str, source: fn(&Cluster, &str, &[&str]) -> Result<Redis>) -> Result<()> {
-    let cluster = start(small())?;
+    let cluster = standby(small())?;
     let redis = source(&cluster, program, &[])?;
     redis.populate(700)?;
     add_unusual_keys(&redis)?;
@@ -160,7 +200,7 @@ fn a_valkey_cluster_is_copied_exactly() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn every_key_that_cannot_be_taken_is_named_and_the_rest_are_copied() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, VALKEY, &[])?;
     let (long_key, long_value) = (vec![b'k'; MAX_KEY_BYTES + 1], vec![0; MAX_VALUE_BYTES + 1]);
     redis.populate(10)?;
@@ -202,7 +242,7 @@ fn every_key_that_cannot_be_taken_is_named_and_the_rest_are_copied() -> Result<(
 #[test]
 #[ignore = "cargo xtask compat"]
 fn fields_keep_their_own_expiries() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, VALKEY, &[])?;
     redis.grow("HSET", "large", 3000)?;
     redis.call(&["HEXPIRE", "large", "9000", "FIELDS", "2", "1", "99"])?;
@@ -226,7 +266,7 @@ fn fields_keep_their_own_expiries() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_second_run_overwrites_and_deletes_only_when_told_to() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::cluster(&cluster, REDIS, &[])?;
     Import::start(&cluster, &redis, &["--delete"])?.expect(1)?.says("the source is empty");
     redis.populate(10)?;
@@ -259,7 +299,7 @@ fn a_second_run_overwrites_and_deletes_only_when_told_to() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn passwords_and_tls_work_on_both_sides_with_the_documented_permissions() -> Result<()> {
     const PAGE: &str = include_str!("../../../../../docs/operations/migrating.md");
-    let cluster = start(Options { secure: true, ..single() })?;
+    let cluster = standby(Options { secure: true, ..single() })?;
     let (authority, ip) =
         (Authority::create(&cluster.dir().join("redis"))?, cluster.node("a0").addresses().client.ip());
     let (issued, secrets) = (authority.issue(&ip.to_string())?, cluster.secrets().context("it is secure")?);
@@ -295,7 +335,7 @@ fn passwords_and_tls_work_on_both_sides_with_the_documented_permissions() -> Res
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_source_without_newer_commands_keeps_its_expiries() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let hidden = ["--rename-command", "PEXPIRETIME", "HIDDEN1", "--rename-command", "MEMORY", "HIDDEN2"];
     let redis = Redis::single(&cluster, REDIS, &hidden)?;
     redis.populate(100)?;
@@ -312,7 +352,7 @@ fn a_source_without_newer_commands_keeps_its_expiries() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn the_rate_limits_hold() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = standby(single())?;
     let redis = Redis::single(&cluster, REDIS, &[])?;
     (0..200).try_for_each(|n| redis.call(&["SET", &n.to_string(), &"x".repeat(1000)]).map(drop))?;
     // Each run reads at least 200 keys, and 200 kB.
@@ -327,13 +367,13 @@ fn the_rate_limits_hold() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_sorted_set_whose_members_expire_only_in_edkv_is_not_verified() -> Result<()> {
-    let cluster = start(single())?;
-    let (redis, mut router) = (Redis::single(&cluster, REDIS, &[])?, Router::new(&cluster));
+    let cluster = standby(single())?;
+    let (redis, mut router) = (Redis::single(&cluster, REDIS, &[])?, as_import(&cluster)?);
     redis.call(&["ZADD", "drivers", "1", "ann", "2", "bob"])?;
     router.call(&["ZADD", "drivers", "1", "ann"])?;
     router.call(&["ED.ZADD", "drivers", "PX", "6000000", "DURABLE", "2", "bob"])?;
-    Import::start(&cluster, &redis, &["--undo-later-writes"])?.expect(1)?.names(&[("", "another value or expiry")]);
-    Import::start(&cluster, &redis, &["--replace", "--undo-later-writes"])?.expect(0)?;
+    Import::start(&cluster, &redis, &[])?.expect(1)?.names(&[("", "another value or expiry")]);
+    Import::start(&cluster, &redis, &["--replace"])?.expect(0)?;
     for key in ["drivers", "missing"] {
         assert_eq!(router.call(&["ED.ZEXPIRES", key])?, Reply::Int(0));
     }

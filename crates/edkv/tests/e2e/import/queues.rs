@@ -80,9 +80,9 @@ pub(super) fn describe(call: Call, key: &[u8]) -> Result<Vec<Reply>> {
         }
         _ => {
             let info = items(call(&[b"XINFO", b"STREAM", key])?);
-            seen.extend(
-                info.chunks(2).filter(|it| !format!("{:?}", it[0].as_str()).contains("radix")).flatten().cloned(),
-            );
+            // Redis's own structures, and those of `XADD ... IDMP`, which edkv lacks.
+            let is_own = |name: &str| ["radix-", "idmp-", "pids-", "iids-"].iter().any(|it| name.starts_with(it));
+            seen.extend(info.chunks(2).filter(|it| !it[0].as_str().is_some_and(is_own)).flatten().cloned());
             seen.push(call(&[b"XRANGE", key, b"-", b"+"])?);
             for group in items(call(&[b"XINFO", b"GROUPS", key])?).into_iter().map(items) {
                 let name = group[1].as_bytes().expect("it has a name");

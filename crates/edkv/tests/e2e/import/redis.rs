@@ -151,7 +151,9 @@ impl Redis {
                 Some("zset") => (b"ZCARD", &[b"ZRANGE", key, b"0", b"-1"], b"ZMSCORE", as_scores),
                 Some("list" | "set" | "stream") => {
                     let expected = describe(&mut |command| self.owner(key).call(command), key)?;
-                    ensure!(expected == describe(&mut |command| on_edkv(router, command), key)?, "its contents differ");
+                    let found = describe(&mut |command| on_edkv(router, command), key)?;
+                    let differing = expected.iter().zip(&found).enumerate().find(|(_, (one, other))| one != other);
+                    ensure!(expected == found, "its contents differ: {:.400}", format!("{differing:?}"));
                     return Ok(());
                 }
                 _ => return same(&[b"GET", key], |reply| reply).map(drop),

@@ -13,7 +13,7 @@ pub(crate) fn bulk(text: &str) -> Reply {
 }
 
 pub(crate) fn is_refusal(reply: &Reply) -> bool {
-    matches!(reply, Reply::Error(error) if error.is_refusal())
+    matches!(reply, Reply::Error(error) if error.is_refusal() || error.code() == "ASK")
 }
 
 pub(crate) fn is_lost(reply: &Reply) -> bool {

@@ -78,7 +78,12 @@ impl<'a> Router<'a> {
     pub(crate) fn mark_all(&mut self) -> Result<Vec<(String, String)>> {
         let shards = self.cluster.file().shards;
         let keys = (0..shards).map(|shard| key_for_shard(shard, shards));
-        keys.map(|key| Ok((key.clone(), receipt(&self.call(&["ED.MARK", &key])?)?))).collect()
+        let mut mark = |key: &str| match self.call(&["ED.MARK", key, "WHOLE"])? {
+            // A node of 0.1.0 lacks the word.
+            Reply::Error(error) if error.to_string().contains("syntax error") => self.call(&["ED.MARK", key, "SHARD"]),
+            reply => Ok(reply),
+        };
+        keys.map(|key| Ok((key.clone(), receipt(&mark(&key)?)?))).collect()
     }
 
     /// Syncs every shard from `marks`, and fails unless every sync succeeds.
@@ -113,6 +118,11 @@ impl<'a> Router<'a> {
         };
         match connection.call(command).inspect_err(|_| drop(self.connections.remove(node.id())))? {
             Reply::Error(error) if error.is_refusal() || matches!(error, ErrorReply::Timeout(_)) => bail!(error),
+            // A new connection has no refusal to answer for.
+            Reply::Error(error) if error.code() == "ASK" => {
+                self.connections.remove(node.id());
+                bail!(error)
+            }
             reply => {
                 self.leaders.insert(shard, node);
                 Ok(reply)

@@ -1,7 +1,7 @@
 //! The improved estimator of Otmar Ertl, "New cardinality estimation algorithms for HyperLogLog sketches" (2017). Redis
 //! uses the same one, so a string that is imported keeps its count.
 
-use super::sketch::{HIGHEST_RANK, REGISTERS};
+use super::{HIGHEST_RANK, REGISTERS};
 
 /// How many registers hold each rank.
 pub(super) type Histogram = [u32; 64];

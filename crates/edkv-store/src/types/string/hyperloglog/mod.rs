@@ -9,13 +9,17 @@ mod sketch;
 
 use arrayvec::ArrayVec;
 
-use self::sketch::{MAX_RAISED, REGISTERS, Registers, Sketch};
+use self::sketch::{MAX_RAISED, Registers, Sketch};
 use super::patch::overwrite;
 use super::string;
 use crate::commands::{Call, Result};
 use crate::effect::Change;
 use crate::transaction::Transaction;
 use crate::work::ELEMENT;
+
+const INDEX_BITS: u32 = 14;
+const REGISTERS: usize = 1 << INDEX_BITS;
+const HIGHEST_RANK: u8 = (u64::BITS - INDEX_BITS + 1) as u8;
 
 /// The [work](crate::work) of reading or writing every register.
 const PASS_COST: usize = 8 * REGISTERS;

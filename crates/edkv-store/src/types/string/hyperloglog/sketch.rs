@@ -9,12 +9,9 @@ use std::hint::select_unpredictable;
 
 use arrayvec::ArrayVec;
 
-use super::{PASS_COST, estimate, recent};
+use super::{HIGHEST_RANK, INDEX_BITS, PASS_COST, REGISTERS, estimate, recent};
 use crate::commands::{Error, Result};
 
-const INDEX_BITS: u32 = 14;
-pub(super) const REGISTERS: usize = 1 << INDEX_BITS;
-pub(super) const HIGHEST_RANK: u8 = (u64::BITS - INDEX_BITS + 1) as u8;
 const HASH_SEED: u64 = 0xadc8_3b19;
 
 const EMPTY: &[u8] = b"HYLL\x01\0\0\0\0\0\0\0\0\0\0\x80\x7f\xff";

@@ -110,5 +110,10 @@ fn write_point(out: &mut Writer, point: Point) {
 
 fn write_distance(out: &mut Writer, distance: f64) {
     let ten_thousandths = (distance * 1e4).round_ties_even() as u64;
-    out.bulk(format!("{}.{:04}", ten_thousandths / 10_000, ten_thousandths % 10_000));
+    let mut text = arrayvec::ArrayString::<24>::new();
+    text.push_str(itoa::Buffer::new().format(ten_thousandths / 10_000));
+    text.push('.');
+    // The leading 1 keeps the fraction's zeros.
+    text.push_str(&itoa::Buffer::new().format(10_000 + ten_thousandths % 10_000)[1..]);
+    out.bulk(text.as_bytes());
 }

@@ -1,0 +1,96 @@
+//! A thread's shards take turns at bringing a follower up to date, and send in short steps.
+
+use std::time::Duration;
+
+use edkv_core::flow::Flow;
+use edkv_core::flow::tuning::{MAX_CATCHING_UP, STEP_BYTES};
+
+use crate::group::Group;
+
+const MS: Duration = Duration::from_millis(1);
+
+impl Group {
+    /// Has node 2 miss so many puts of 1,000 bytes, and lets it return.
+    fn miss(&mut self, puts: u32) {
+        self.cut_off.insert(2);
+        for key in 0..puts {
+            self.set(0, &key.to_le_bytes(), &[0; 1000]).unwrap();
+            self.tick();
+        }
+        self.cut_off.clear();
+    }
+
+    /// A group whose leader's thread has given all its permits for node 2 to the other groups, where that node's disk hangs.
+    fn behind_others() -> (Self, Vec<Self>) {
+        let mut flow = Flow::default();
+        let mut behind = |flush| {
+            let mut group = Self::new();
+            group.miss(400);
+            group.slow_disks.insert(2, flush);
+            group.wait_within(&mut flow);
+            group
+        };
+        let others = Vec::from_iter((0..MAX_CATCHING_UP).map(|_| behind(Duration::from_secs(3600))));
+        let mut group = behind(Duration::ZERO);
+        group.flows[0] = flow;
+        assert_eq!(group.shards[2].store().len(), 0, "the shard has no permit");
+        (group, others)
+    }
+}
+
+#[test]
+fn a_shard_waits_until_another_gives_up_its_permit() {
+    let (mut group, mut others) = Group::behind_others();
+    assert!(group.flows[0].take_called().is_empty());
+    others.pop();
+    assert_eq!(group.flows[0].take_called(), [0]);
+    group.wait();
+    assert_eq!(group.shards[2].store().len(), 400);
+}
+
+#[test]
+fn shards_whose_follower_never_gains_let_the_next_go_first() {
+    let (mut group, mut others) = Group::behind_others();
+    others[0].wait_within(&mut group.flows[0]);
+    group.wait();
+    assert_eq!(group.shards[2].store().len(), 400);
+}
+
+#[test]
+fn a_shard_that_needs_the_follower_for_its_quorum_waits_for_no_permit() {
+    let faults: [fn(&mut Group); 2] =
+        [|it| _ = it.cut_off.insert(1), |it| _ = it.slow_disks.insert(1, Duration::from_secs(3600))];
+    for fault in faults {
+        let (mut group, _others) = Group::behind_others();
+        fault(&mut group);
+        group.set(0, b"key", b"value").unwrap();
+        group.pass(300 * MS);
+        assert_eq!(group.serving(), [0]);
+        assert!(group.shards[0].replica().log().is_all_committed());
+    }
+}
+
+#[test]
+fn no_poll_sends_more_than_a_step_of_entries_or_of_a_snapshot() {
+    for (puts, is_snapshot) in [(2000, false), (9000, true)] {
+        let mut group = Group::new();
+        group.miss(puts);
+        let (mut most, mut has_transferred) = (0, false);
+        for _ in 0..2000 {
+            // What is sent to a node that is cut off is kept, so that it can be measured.
+            group.cut_off.insert(2);
+            group.undelivered = Some(Vec::new());
+            group.tick();
+            let mut bytes = 0;
+            for (from, to, message) in group.undelivered.take().unwrap() {
+                bytes += postcard::experimental::serialized_size(&message).unwrap() as u64;
+                let now = group.now;
+                group.shards[to.0 as usize].receive(now, from, message);
+            }
+            most = most.max(bytes);
+            has_transferred |= group.shards[0].is_transferring();
+        }
+        assert_eq!((group.shards[2].store().len(), has_transferred), (puts as usize, is_snapshot));
+        assert!((STEP_BYTES / 2..STEP_BYTES * 9 / 8).contains(&most), "{most} bytes");
+    }
+}

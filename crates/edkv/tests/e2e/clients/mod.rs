@@ -1,0 +1,8 @@
+//! edkv's own clients, for Rust and for Python.
+
+mod abandoned_writes;
+pub(crate) mod feed_reader;
+pub(crate) mod python;
+pub(crate) mod rust;
+mod unreachable_nodes;
+mod write_ids;

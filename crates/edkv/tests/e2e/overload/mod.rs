@@ -1,0 +1,11 @@
+//! Input and load past a node's limits.
+
+mod bad_input;
+mod connection_storms;
+mod crowds;
+mod full_memory;
+pub(crate) mod heavy_commands;
+mod limits;
+mod memory;
+mod one_core;
+mod write_floods;

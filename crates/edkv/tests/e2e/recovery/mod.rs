@@ -1,0 +1,7 @@
+//! Disks and machines that are lost, or come back out of date.
+
+pub(crate) mod cluster_identity;
+mod disks_of_other_clusters;
+pub(crate) mod lost_majorities;
+mod old_disks;
+mod returning_machines;

@@ -1,0 +1,33 @@
+# A check was smaller than the message that blocked the link
+
+2027-01-10. **Open.**
+
+**Found by** the simulator's drawn seeds: `memory`, seed 237818964410493. Every link blocked at messages of over 1,400 bytes, so no other leader could do better. Yet shard 1 lost 5 puts, against [the rule of progress](../2580-only-a-lack-of-progress.md).
+
+| Time, in ms | What happens |
+|---|---|
+| 21,811 | The fault begins. Node n0 leads shards 1 and 2, and shard 2 takes a value of 3,447 bytes. That entry blocks n0's connections to n1 and n2. |
+| 21,823 to 22,046 | Shard 1 takes five small puts, which wait behind it. Its large writes are not accepted, so its whole tail is 542 bytes. |
+| 23,053 | Both leaders ask their followers for a check: shard 2 for 3,537 bytes, and shard 1 for 542. |
+| 23,059 | The check of 542 bytes from n2 to n1 passes, and n2 tells shard 1's leader. |
+| 23,436 | That leader resigns, and n2 cuts the epoch. Shard 2's checks pass only when the fault ends, so it keeps its leader and its tail. |
+
+**Cause.** `Leader::review_health` sizes the check by `Sample::of_tail`, which sees only that shard's entries. But shards share a connection, so the message that is stuck can be another shard's.
+The follower then proves only that its link carries what the leader's would have carried too.
+
+**How likely.** A check is never under an eighth of a batch, which is 128 bytes in this run, and 32 KiB on a server. So a wrong MTU on every link fails every check, and loses nothing in this way.
+The paths must pass 32 KiB and block at some larger size. The loss is of unsynced puts, and a sync reports it. This was read in the code, and not tried on real nodes.
+
+**Not new.** 0.1.0 also sizes the check by the shard's own tail. The seed was not run on older commits, where it may take another course. Three recent changes have no part in the steps above:
+
+- The turn at retrying for a held campaign needs a death notice, and nobody died in this trial.
+- [Putting off a sick node's checks](../3401-link-checks-of-a-node-that-leaves.md) needs over three voters, and the shard had three.
+- [The turns at the memory](3402-turns-at-the-memory-went-unused.md) decide which writes are accepted, so they may have shaped this tail. They do not touch the check.
+
+| Option | Why it was not built |
+|---|---|
+| The host tells each leader the largest undelivered message of its node, and the check is at least that large | This is the one to try. `TailBudget` already sees the node's large writes, and a new hint would carry the size, with no new message. The size must outlast the term of the shard that sent it, and `on_challenge` caps it at a window. Larger checks can delay the replacement of a leader whose links alone are faulty, so this needs sweeps against the bound of fifteen leases. |
+| A leader with only small entries never resigns while another shard's are stuck | If only its own links are faulty, its shard would stop for as long as they are. |
+| Every check is as large as the largest write | That is 16 MiB for each follower, on links that may be narrow. |
+
+**The test** is `small_puts_survive_behind_another_shards_large_write_that_no_link_passes`, which is expected to fail. It is only this seed, so a fix should add a test of two shards on one connection.
