@@ -17,6 +17,9 @@ from ._sockets import discard_on_close
 
 T = TypeVar("T")
 
+MAX_LINE_BYTES = 1 << 20
+"""A node cuts a script's error or status to 64 KiB, which is asyncio's own limit, and then adds its own words."""
+
 
 class BareConnection(redis.asyncio.Connection):
     def __init__(self, tls_ca: str | None, name: str, **options: Any) -> None:
@@ -27,7 +30,7 @@ class BareConnection(redis.asyncio.Connection):
 
     def _connection_arguments(self) -> Mapping[str, Any]:
         tls = {"ssl": trusting_only(self._tls_ca), "server_hostname": self._name} if self._tls_ca else {}
-        return {**super()._connection_arguments(), **tls}
+        return {**super()._connection_arguments(), **tls, "limit": MAX_LINE_BYTES}
 
     async def _connect(self) -> None:
         await super()._connect()  # type: ignore[no-untyped-call]
@@ -163,4 +166,5 @@ class Asyncio:
         await asyncio.gather(*self._orphans, return_exceptions=True)
 
     def spawn(self, work: Work) -> Callable[[], object]:
-        return asyncio.create_task(work).cancel
+        # The loop's own factory may begin a task at once, inside the caller's lock.
+        return asyncio.Task(work, loop=asyncio.get_running_loop()).cancel

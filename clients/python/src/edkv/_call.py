@@ -54,6 +54,7 @@ class Call(Generic[T]):
             raise Rejected(f"a request may take at most {MAX_REQUEST_BYTES} bytes")
         self.words, self.key = words, words[key_at]
         self.requests: list[Args] = _with_mark([words], self.key) if marked else [words]
+        self._is_marked = marked
         self._decode, self.writes, self.waits, self.blocks_for = decode, writes, waits, blocks_for
         self.shard = 0
         """Set by the router."""
@@ -115,7 +116,7 @@ class Call(Generic[T]):
     def _take_reply(self, reply: Any) -> None:
         try:
             match reply:
-                case [redis.ResponseError() as error, receipt] if len(self.requests) > 1:
+                case [redis.ResponseError() as error, receipt] if self._is_marked and len(self.requests) > 1:
                     self.receipt, self.outcome = Receipt.parse(receipt), _own_error(error)
                 case redis.ResponseError() if found := ERROR_WITH_RECEIPT.fullmatch(str(reply)):
                     self.receipt, self.outcome = Receipt.parse(found[2]), Rejected(found[1])

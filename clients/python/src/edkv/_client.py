@@ -238,7 +238,15 @@ class AsyncClient(WriteCommands, Pipelines):
         return Call(["ED.MARK", key], Receipt.parse)
 
     def _sync_call(self, start: Receipt) -> Call[Receipt]:
-        return self._call_about("ED.SYNC", start, Receipt.parse)
+        known = self.shard_count
+
+        def decode(reply: Any) -> Receipt:
+            # A split that the map lacks may have given the call's key to a new shard.
+            if (following := Receipt.parse(reply)).shard != start.shard and following.shard < known:
+                raise ValueError(f"a sync of shard {start.shard} got the receipt {following}")
+            return following
+
+        return self._call_about("ED.SYNC", start, decode)
 
     def _fate_call(self, receipt: Receipt) -> Call[bool]:
         return self._call_about("ED.FATE", receipt, _decode_durable)

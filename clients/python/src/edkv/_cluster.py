@@ -5,11 +5,11 @@ A cluster has a list of ids, which each recovery extends. A node is used only if
 client then takes the last id of that list. So a client follows recoveries, and never goes back before one.
 """
 
-import threading
 from typing import Any
 
 import redis
 
+from ._lock import SHARED
 from ._types import Receipt
 
 
@@ -22,7 +22,6 @@ class Cluster:
             """None until a node has shown its ids, unless the application gave one."""
         except ValueError:
             raise ValueError(f"{id_!r} is no cluster id, which is 16 hexadecimal digits") from None
-        self._lock = threading.Lock()
         self._first: int | None = None
         """The cluster's first id, which is also each shard's first history."""
         self._histories: set[int] = set()
@@ -36,7 +35,7 @@ class Cluster:
             ids = [int(it, 16) for it in reply] if isinstance(reply, list) else []
         except (TypeError, ValueError):
             ids = []
-        with self._lock:
+        with SHARED:
             if self.id is not None and self.id not in ids:
                 shown = f"has the cluster id {ids[-1]:016x}" if ids else "shows no cluster id"
                 raise redis.ConnectionError(f"the node {shown}, and does not know this client's {self.id:016x}")

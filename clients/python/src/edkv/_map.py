@@ -3,7 +3,6 @@
 import itertools
 import math
 import random
-import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -11,6 +10,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from ._errors import Unavailable
+from ._lock import SHARED
 from ._pool import GiveUp, Pool, Unanswered
 from ._runtime import Args, Runtime
 from ._slots import SlotMap
@@ -55,7 +55,6 @@ class Map:
         """By each node's zone and client address."""
         self._zones: dict[str, str] = {}
         """By each node's client address."""
-        self._lock = threading.Lock()
         self._next_refresh: dict[int, float] = {}
         self._fully_refreshed_at = time.monotonic()
         self._next_seeds = itertools.cycle(random.sample(seeds, len(seeds)))
@@ -77,7 +76,7 @@ class Map:
         async def ask(seed: str) -> None:
             try:
                 described = list((await self._describe(seed, None, is_loaded, math.inf)).values())
-                with self._lock:
+                with SHARED:
                     if not self.shards:
                         self._slots, self.shards = SlotMap([shard.slots for shard in described]), described
             except (Unanswered, ValueError) as error:
@@ -124,7 +123,7 @@ class Map:
         return next(filter(None, found), None)
 
     def redirect(self, shard: int, leader: str) -> None:
-        with self._lock:
+        with SHARED:
             self.shards[shard] = replace(self.shards[shard], leader=leader)
 
     def note_served(self, shard: int) -> None:
@@ -164,7 +163,7 @@ class Map:
 
         Skips any shard that another call is refreshing or has just refreshed. Ends by the time `until`.
         """
-        with self._lock:
+        with SHARED:
             now = time.monotonic()
             shards = [shard for shard in doubted if now >= self._next_refresh.get(shard, now)]
             # The claim expires, in case Ctrl-C keeps this call from ending it.
@@ -181,7 +180,7 @@ class Map:
                 if others and await self._learn_from(random.choice(others), asked, doubted, until):
                     return
         finally:
-            with self._lock:
+            with SHARED:
                 self._next_refresh.update(dict.fromkeys(shards, time.monotonic() + REFRESH_INTERVAL))
 
     async def _fall_back_on_seeds(self, doubted: Mapping[int, str | None], until: float) -> None:
@@ -189,7 +188,7 @@ class Map:
 
         This waits longer than a failover takes, so that a failover does not send every client to the seeds.
         """
-        with self._lock:
+        with SHARED:
             now = time.monotonic()
             stuck_since = min(self._stuck_since.setdefault(shard, now) for shard in doubted)
             if now - max(stuck_since, self._seeds_asked_at) < FULL_REFRESH_INTERVAL:
@@ -204,7 +203,7 @@ class Map:
         await self._runtime.in_parallel(ask, seeds)
 
     def _claim_full_refresh(self, interval: float) -> bool:
-        with self._lock:
+        with SHARED:
             now = time.monotonic()
             is_due = now - self._fully_refreshed_at > interval
             if is_due:
@@ -238,8 +237,8 @@ class Map:
         return bool(described)
 
     def _learn(self, described: Mapping[int, Shard], doubted: Mapping[int, str | None]) -> None:
-        with self._lock:
-            if len(described) > len(self.shards):
+        with SHARED:
+            if len(described) > self.shard_count():
                 self._grow(described)
             for number in described.keys() & range(len(self.shards)):
                 known, heard = self.shards[number], described[number]
@@ -254,7 +253,8 @@ class Map:
         with suppress(KeyError, ValueError):
             listed = [described[number] for number in range(len(described))]
             slots = SlotMap([shard.slots for shard in listed])
-            self.shards.extend(listed[len(self.shards) :])
+            known = len(self.shards)
+            self.shards[known : len(listed)] = listed[known:]
             self._slots = slots
 
     async def _describe(

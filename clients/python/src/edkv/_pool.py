@@ -5,7 +5,6 @@ exclusive use of a connection, so a waiting sync blocks no other call.
 """
 
 import math
-import threading
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -16,6 +15,7 @@ import redis
 
 from ._cluster import Cluster
 from ._deadline import Deadline
+from ._lock import SHARED
 from ._names import Name
 from ._replies import Dismissal
 from ._runtime import Args, Connection, Runtime
@@ -89,7 +89,6 @@ class Pool:
     ) -> None:
         self._runtime, self._cluster, self._login, self._tls_ca = runtime, cluster, login, tls_ca
         self._reply_timeout, self._suspect_after = reply_timeout, suspect_after
-        self._lock = threading.Lock()
         self._idle: dict[str, list[Dialled]] = {}
         self._names: dict[str, Name] = {}
         self._to_revoke: dict[bytes | None, set[bytes]] = {}
@@ -138,7 +137,7 @@ class Pool:
                 replies = [NotApplied("an earlier write to the key was cancelled, and may still land")] * len(requests)
         except BaseException as error:
             if writes and ticket:
-                with self._lock:
+                with SHARED:
                     self._to_revoke.setdefault(issuer, set()).add(ticket)
             # The node may only be paused. It must answer a new dial before it gets a write that could overtake these.
             await self.close(address)
@@ -148,7 +147,7 @@ class Pool:
                 # Or the write could still land after one that somebody makes on hearing of this error.
                 await self._runtime.sleep(deadline.time_left())
             return replies + [Unanswered(f"{address}: {error}")] * (len(requests) - len(replies))
-        with self._lock:
+        with SHARED:
             idle = self._idle.setdefault(address, [])
             if len(idle) < MAX_IDLE_PER_NODE:
                 idle.append(dialled)
@@ -158,8 +157,8 @@ class Pool:
 
     async def close(self, address: str | None = None) -> None:
         """Closes the idle connections to `address`, or to every node."""
-        with self._lock:
-            idle = [self._idle.pop(known) for known in list(self._idle) if address in (None, known)]
+        with SHARED:
+            idle = [self._idle.pop(known, []) for known in list(self._idle) if address in (None, known)]
         for connections in idle:
             for dialled in connections:
                 await dialled.connection.close()
@@ -177,10 +176,11 @@ class Pool:
         `Unknown`.
         """
         while True:
-            with self._lock:
-                if not self._idle.get(address):
-                    return None
-                dialled = self._idle[address].pop()
+            try:
+                with SHARED:
+                    dialled = self._idle[address].pop()
+            except LookupError:
+                return None
             # A changed file may revoke the node's certificate, which only a new handshake would show.
             is_trusted = edition_of(self._tls_ca) in (None, dialled.authorities)
             with suppress(redis.RedisError):
@@ -268,7 +268,7 @@ class Pool:
         in_order: bool,
     ) -> None:
         """Sends any revocations, new deadline and resumption ahead of the requests."""
-        with self._lock:
+        with SHARED:
             tickets = list(self._to_revoke.get(dialled.issuer, ()))
         deadline = dialled.deadline if writes else None
         asked_at, renewal = time.monotonic(), deadline.renewal() if deadline else []
@@ -285,7 +285,7 @@ class Pool:
         finally:
             for ticket, reply in zip(tickets, replies, strict=False):
                 if reply == b"OK":
-                    with self._lock:
+                    with SHARED:
                         self._to_revoke[dialled.issuer].discard(ticket)
             del replies[: len(first)]
 

@@ -34,10 +34,11 @@ class ReplicaRouter:
 
     async def attempt(self, call: Call[Any], zone: str, after: After) -> bool:
         """Returns whether the call has its outcome. If not, the leader must be read."""
-        call.shard = self._map.shard_of(call.key)
+        slots = self._map.slots()
+        call.shard = slots.shard_of(call.key)
         address = self._map.replica_address(call.shard, zone)
         # With a map that is older than a split, the client cannot tell which receipt is this key's.
-        if address is None or any(it.shard >= self._map.shard_count() for it in after.values()):
+        if address is None or any(it.shard >= len(slots.ranges) for it in after.values()):
             return False
         own = next((it for it in after.values() if it.shard == call.shard), None)
         first: list[Args] = [("ED.AFTER", str(own))] if own else []

@@ -7,7 +7,6 @@ with short deadlines would never find a new leader, and nobody would know when a
 
 import itertools
 import math
-import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
@@ -20,6 +19,7 @@ from redis.exceptions import MovedError
 from ._call import Call
 from ._cluster import Cluster
 from ._errors import Unavailable, Unreachable
+from ._lock import SHARED
 from ._map import Map
 from ._pool import NotApplied, Pool, Unanswered
 from ._runtime import Runtime
@@ -82,8 +82,6 @@ class Router:
         """
         self._last_receipts: dict[int, Receipt] = {}
         """By shard. A write that is lost was lost in a cut after that receipt."""
-        self._lock = threading.RLock()
-        """Makes each attempt either sent before its cancellation, or never. A signal's handler may make a call."""
 
     async def run_in_order(self, calls: Sequence[Call[Any]]) -> None:
         """Like `run`, but each slot's calls take effect in order. They go a piece at a time, and each piece has its own
@@ -91,9 +89,10 @@ class Router:
         """
         given_up: dict[int, Call[Any]] = {}
         for piece in _pieces(calls):
-            for call in piece if given_up else ():
-                call.shard = self._map.shard_of(call.key)
-                call.outcome = given_up.get(call.shard, call).outcome
+            if given_up:
+                self._assign_shards(piece)
+                for call in piece:
+                    call.outcome = given_up.get(call.shard, call).outcome
             sent = [call for call in piece if call.shard not in given_up]
             await self.run(sent, in_order=len(sent) > 1)
             given_up |= {call.shard: call for call in sent if isinstance(call.outcome, NotApplied | Unreachable)}
@@ -108,8 +107,7 @@ class Router:
         began, is_first_round = time.monotonic(), True
         deadline = (began if since is None else since) + self._timeout
         until = deadline + self._reply_timeout + max((call.blocks_for for call in calls), default=0)
-        for call in calls:
-            call.shard = self._map.shard_of(call.key)
+        self._assign_shards(calls)
         if self._unfinished_searches:
             await self._finish_searches(calls, until)
         while calls:
@@ -140,8 +138,15 @@ class Router:
             if time.monotonic() >= deadline:
                 return self._mark_unreachable(calls)
             is_first_round = False
-            for call in calls:
-                call.shard = self._map.shard_of(call.key)
+            self._assign_shards(calls)
+
+    def _assign_shards(self, calls: Sequence[Call[Any]]) -> None:
+        """Uses one version of the map. Another thread may learn of a split meanwhile, and the calls of one slot would
+        then go to two leaders, in no order.
+        """
+        slots = self._map.slots()
+        for call in calls:
+            call.shard = slots.shard_of(call.key)
 
     async def _pause_and_refresh(self, doubted: dict[int, str | None], began: float, until: float) -> None:
         now = time.monotonic()
@@ -184,7 +189,7 @@ class Router:
                     if time.monotonic() < attempt.deadline and not self._have_moved({first.shard: attempt.leader}):
                         await self._send(attempt)
             finally:
-                with self._lock:
+                with SHARED:
                     attempt.has_ended = True
                     self._cancelled_writes.pop(attempt, None)
             if attempt.is_cancelled and isinstance(first.outcome, NotApplied | Unanswered):
@@ -198,7 +203,8 @@ class Router:
             raise
 
     def _cancel(self, attempts: Sequence[Attempt]) -> None:
-        with self._lock:
+        """Each attempt is either sent before this, or never."""
+        with SHARED:
             for attempt in attempts:
                 attempt.is_cancelled = True
             for attempt in attempts:
@@ -220,7 +226,7 @@ class Router:
         def may_send() -> bool:
             nonlocal is_late
             is_late = time.monotonic() >= attempt.deadline
-            with self._lock:
+            with SHARED:
                 slots = set[int]().union(*self._cancelled_writes.values())
                 must_wait = slots and any(key_slot(call.key) in slots for call in calls)
                 attempt.is_sent = not (attempt.is_cancelled or must_wait or is_late)

@@ -4,7 +4,7 @@ All of the client's logic is written once, as coroutines that await only a `Runt
 `AsyncClient`. `_threads` is the runtime of `Client`: its methods block and never suspend, so its coroutines run to
 their end without an event loop.
 
-The logic guards shared state with `threading.Lock`, and holds no such lock across an `await`.
+The logic guards shared state with thread locks, such as that of `_lock`, and holds no such lock across an `await`.
 """
 
 from collections.abc import Callable, Coroutine, Hashable, Sequence

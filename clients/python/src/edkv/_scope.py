@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from ._call import Argument, Call
 from ._commands import WriteCommands, unchanged, write
 from ._errors import Lost, Rejected, Unavailable
+from ._lock import is_held_here
 from ._owners import on_every_shard
 from ._pipeline import Pipelines
 from ._scope_state import InFlight, ScopeState, ShardPlan
@@ -32,7 +33,7 @@ class AsyncScope(WriteCommands, Pipelines):
     def __init__(self, client: "AsyncClient") -> None:
         self._client = client
         self._state = ScopeState()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
 
     @write
     async def command(self, name: str, key: Argument, *rest: Argument) -> Answer[Any]:
@@ -54,6 +55,7 @@ class AsyncScope(WriteCommands, Pipelines):
 
     def adopt(self, receipt: Receipt) -> None:
         """Adds a receipt from elsewhere to the scope, so that the next sync covers the receipt."""
+        self._refuse_reentry()
         with self._lock:
             self._state.note(None, receipt)
 
@@ -64,6 +66,7 @@ class AsyncScope(WriteCommands, Pipelines):
         - After `Unavailable`, the scope is unchanged. Sync again.
         - `Rejected` means that a write or mark that the sync waited for has failed.
         """
+        self._refuse_reentry()
         began = time.monotonic()
         failed = await self._wait_for_operations()
         with self._lock:
@@ -181,11 +184,17 @@ class AsyncScope(WriteCommands, Pipelines):
 
         await self._operate(operation, make_calls)
 
+    def _refuse_reentry(self) -> None:
+        """The state is half changed while its lock is held."""
+        if is_held_here(self._lock):
+            raise Rejected("a signal's handler has interrupted a call of this scope: give the handler its own scope")
+
     def _note_failed_write(self, error: Exception) -> None:
         with self._lock:
             self._state.last_failure = error
 
     async def _operate(self, operation: InFlight, work: Callable[[], Awaitable[T]]) -> T:
+        self._refuse_reentry()
         with operation.running:
             try:
                 with self._lock:

@@ -8,15 +8,17 @@ import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Hashable, Sequence
 from contextlib import nullcontext, suppress
+from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
 import redis
 
+from ._lock import SHARED, is_held_here
 from ._replies import keep_errors_as_values
 from ._runtime import Args, Work
 from ._secrets import trusting_only
-from ._sockets import discard_on_close
+from ._sockets import discard_on_close, is_readable
 
 T = TypeVar("T")
 
@@ -51,28 +53,55 @@ class BareConnection(redis.Connection):
             raise
         return sock
 
+    def has_input(self, timeout: float) -> bool:
+        """Waits without reading. `can_read` would take a `TimeoutError` from a signal's handler for silence, and drop
+        the bytes that it had just received. Each later reply would then go to an earlier call.
+        """
+        parser: Any = self._parser
+        if self._sock is None:
+            raise redis.ConnectionError("the connection is closed")
+        if parser._reader.has_data() if hasattr(parser, "_reader") else parser._buffer.unread_bytes():
+            return True
+        return is_readable(self._sock, timeout)
+
 
 class Connection:
-    def __init__(self, connection: redis.Connection) -> None:
+    def __init__(self, connection: BareConnection) -> None:
         self._connection = connection
+        self._shortest_timeout = min(connection.socket_timeout or 0, connection.socket_connect_timeout or 0)
+
+    def _pass_on_interruptions(self, operation: Callable[[], T]) -> T:
+        """redis-py takes every `TimeoutError` for its socket's. One that comes too soon for that is the application's."""
+        began = time.monotonic()
+        try:
+            return operation()
+        except redis.TimeoutError as error:
+            cause: BaseException | None = error
+            while isinstance(cause, redis.TimeoutError):
+                cause = cause.__context__
+            is_early = time.monotonic() - began < self._shortest_timeout / 2
+            if is_early and isinstance(cause, TimeoutError) and cause.errno is None:
+                raise cause from None
+            raise
 
     async def send(self, requests: Sequence[Args]) -> None:
-        self._connection.send_packed_command(self._connection.pack_commands(requests))
+        packed = self._connection.pack_commands(requests)  # type: ignore[no-untyped-call]
+        self._pass_on_interruptions(partial(self._connection.send_packed_command, packed))
 
     async def has_reply(self, timeout: float) -> bool:
-        return self._connection.can_read(timeout)
+        return self._connection.has_input(timeout)
 
     def heard_at(self) -> float:
         return -math.inf
 
     async def read(self) -> Any:
-        return self._connection.read_response()
+        return self._pass_on_interruptions(self._connection.read_response)
 
     async def is_reusable(self) -> bool:
-        return self._connection.pid == os.getpid() and not self._connection.can_read()
+        return self._connection.pid == os.getpid() and not self._connection.has_input(0)
 
     async def close(self) -> None:
-        self._connection.disconnect()
+        self._connection.disconnect()  # type: ignore[no-untyped-call]
 
 
 class Semaphore:
@@ -148,7 +177,8 @@ def in_parallel(work: Callable[[T], None], items: Sequence[T]) -> None:
 
     threads = []
     with suppress(RuntimeError):
-        for _ in range(min(len(queue), MAX_THREADS) - 1):
+        # Other threads would wait for the lock of the code that a signal's handler has interrupted.
+        for _ in range(0 if is_held_here(SHARED) else min(len(queue), MAX_THREADS) - 1):
             thread = threading.Thread(target=take_part, daemon=True)
             thread.start()
             threads.append(thread)
