@@ -5,11 +5,14 @@ use std::sync::Arc;
 use crate::feed::Block;
 use crate::record::Kept;
 use crate::undo::Held;
+use crate::work::Work;
 
 /// Freeing more than this many bytes of collections may take a millisecond.
 const LARGE_BYTES: usize = 1 << 20;
 /// Freeing more than this many blocks of the feed may take a millisecond.
 const MANY_BLOCKS: usize = 1024;
+/// So [`Work::LIMIT`] is spent by keeping 16 MiB.
+const WORK_PER_KEPT_BYTE: usize = 4;
 
 /// Memory that the store no longer needs. Drop it after releasing the shard's lock.
 #[derive(Default)]
@@ -40,9 +43,11 @@ impl Garbage {
         if self.takes_long(&held) { &mut self.large } else { &mut self.small }.push(held);
     }
 
-    /// Like [`Self::keep`], but frees at once what is quick to free.
-    pub(crate) fn keep_if_large(&mut self, held: Held) {
-        if self.takes_long(&held) {
+    /// Like [`Self::keep`], but frees at once what is quick to free, and everything if the caller's `work` has no limit.
+    /// What is kept is charged to `work`, so a slice of entries ends before their old values add up.
+    pub(crate) fn keep_if_large(&mut self, held: Held, work: &mut Work) {
+        if !work.is_unlimited() && self.takes_long(&held) {
+            _ = work.pay(held.memory().saturating_mul(WORK_PER_KEPT_BYTE));
             self.large.push(held);
         }
     }

@@ -62,6 +62,18 @@ impl Work {
         self.left < self.half
     }
 
+    /// Whether this began as [`Self::UNLIMITED`].
+    pub(crate) fn is_unlimited(self) -> bool {
+        self.half == Self::UNLIMITED.half
+    }
+
+    /// Runs a `task` that must not stop halfway, and then deducts what it took.
+    pub(crate) fn pay_afterwards(&mut self, task: impl FnOnce(&mut Self)) {
+        let mut ample = Self { left: usize::MAX, ..*self };
+        task(&mut ample);
+        _ = self.pay(usize::MAX - ample.left);
+    }
+
     /// Whether nothing is left.
     #[inline]
     pub fn is_spent(self) -> bool {

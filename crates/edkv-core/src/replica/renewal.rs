@@ -132,6 +132,9 @@ impl Shard {
         };
         shard.output.log.extend(is_orphan.then_some(LogEntry::Forget));
         shard.update_store(Work::UNLIMITED);
+        // No output is delivered until every shard has been loaded, so their garbage would add up.
+        shard.output.garbage.clear();
+        shard.output.displaced.clear();
         shard.uncommitted_on_disk = shard.replica.log().uncommitted_bytes();
         Ok(shard)
     }

@@ -37,7 +37,7 @@ impl<'a> Decoded<'a> {
 
 impl Store {
     /// Applies [validated](crate::validate) effects that were not speculative here, much faster than one at a time. Stops
-    /// when `work` is spent, and returns the index of the first effect not applied.
+    /// when `work` is spent, and returns the index of the first effect not applied. Unlimited work frees old values as it goes.
     pub fn commit_all<'a>(
         &mut self,
         effects: impl Iterator<Item = (u64, &'a [u8])> + Clone,
@@ -95,7 +95,7 @@ impl Store {
                 let table = &mut self.keyspace.table;
                 _ = work.pay(change.cost(table, decoded.key()));
                 if let Undo::Held(old) = decoded.apply(table) {
-                    garbage.keep_if_large(*old);
+                    garbage.keep_if_large(*old, work);
                 }
                 self.watches.invalidate(encoded);
                 self.watched_slots.apply(change);
@@ -112,16 +112,15 @@ impl Store {
 
     /// Applies all the `changes` in a standby's batch, and then charges `work` for them.
     pub(super) fn apply_nested(&mut self, changes: &[u8], work: &mut Work, garbage: &mut Garbage) {
-        let (table, mut ample) = (&self.keyspace.table, Work::UNLIMITED);
+        let table = &self.keyspace.table;
         let changes = Vec::from_iter(decode::<Change>(changes).map(|(change, encoded)| Decoded {
             change,
             hash: table.key(change.key).hash,
             encoded,
             index: 0,
         }));
-        self.apply(&changes, &mut ample, garbage);
+        work.pay_afterwards(|ample| _ = self.apply(&changes, ample, garbage));
         changes.iter().filter(|it| it.change.kind == Kind::Ceiling).for_each(|it| self.ceiling.load(it.change.body));
-        _ = work.pay(Work::UNLIMITED.left() - ample.left());
     }
 
     /// Loads one chunk of a snapshot. The store must hold nothing but earlier chunks. Without a feed, any order will do.

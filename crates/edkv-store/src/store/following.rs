@@ -59,7 +59,7 @@ impl Store {
     pub(super) fn commit_role_or_relayed(&mut self, effect: &[u8], garbage: &mut Garbage) {
         if effect.first().is_some_and(|&code| Kind::of_code(code.into()).is_some_and(Kind::is_of_standbys)) {
             for (change, _) in decode::<Change>(effect) {
-                self.apply_role_or_relayed(&change, &mut { Work::UNLIMITED }, garbage);
+                self.apply_role_or_relayed(&change, &mut { Work::LIMIT }, garbage);
             }
         }
     }

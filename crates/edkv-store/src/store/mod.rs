@@ -296,7 +296,7 @@ impl Store {
         let effects = [(index, effect)].into_iter();
         match self.has_speculation() {
             true => self.commit_speculation(index, effects),
-            false => Ok(self.commit_all(effects, &mut { Work::UNLIMITED })?.0),
+            false => Ok(self.commit_all(effects, &mut { Work::LIMIT })?.0),
         }
     }
 

@@ -14,6 +14,9 @@ use crate::record::{Kept, New, Record, allocation};
 use crate::table::{Key, Table};
 use crate::types::Collection;
 
+/// The most bytes of a shared collection that one edit copies, unless its elements are long.
+const COPIED_BY_AN_EDIT: usize = 64 << 10;
+
 /// How to roll back one change. The bytes that a variant speaks of have been appended to [`Target::saved`].
 pub(crate) enum Undo {
     /// The change had no effect.
@@ -72,7 +75,7 @@ impl<'a> Target<'a> {
     /// Sets the key to `new`, or deletes it.
     #[inline]
     pub(crate) fn replace(self, new: Option<New>) -> Undo {
-        self.replace_sharing(new, usize::MAX)
+        self.set(new, usize::MAX)
     }
 
     /// [`Self::replace`], compiled once more for the record that is the `encoded` change.
@@ -88,8 +91,15 @@ impl<'a> Target<'a> {
     }
 
     /// Like [`Self::replace`], for a `new` record that shares all but `unshared` bytes of the old record's elements.
-    pub(crate) fn replace_sharing(self, new: Option<New>, unshared: usize) -> Undo {
-        self.set(new, unshared)
+    ///
+    /// If no undo needs the old record, and it has only what so many `edits` have just copied, it is freed at once. That
+    /// takes no longer than the copying, and those copies can be a thousand times as large as the change.
+    pub(crate) fn replace_sharing(self, new: Option<New>, unshared: usize, edits: usize) -> Undo {
+        let is_for_good = self.saved.is_none();
+        match self.set(new, unshared) {
+            Undo::Held(old) if is_for_good && old.memory() <= edits * COPIED_BY_AN_EDIT => Undo::Overwritten,
+            undo => undo,
+        }
     }
 
     #[inline(always)]

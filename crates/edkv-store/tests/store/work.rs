@@ -180,3 +180,49 @@ fn numbers_that_are_slow_to_read_are_paid_for() {
         assert_refused(&mut leader, "too much work", |leader| leader.exec(&[line; 5000]));
     }
 }
+
+/// A store with the leader's uncommitted entries. Also returns, for each slice of `work`, whether it left large garbage.
+fn follow(leader: &Leader, work: Work) -> (Store, Vec<bool>) {
+    let (mut follower, mut next, mut slices) = (Store::new(2), Some(0), Vec::new());
+    while let Some(first) = next {
+        let effects = leader.uncommitted.iter().filter(|it| it.0 >= first).map(|(index, effect)| (*index, &effect[..]));
+        let (garbage, first_left) = follower.commit_all(effects, &mut { work }).unwrap();
+        slices.push(garbage.is_large());
+        next = first_left;
+    }
+    (follower, slices)
+}
+
+#[test]
+fn a_follower_keeps_no_version_of_a_collection_that_a_small_write_has_replaced() {
+    let members = |command: &str, count: usize, round: usize, suffix: &str| {
+        line(command, count, |i| format!("driver:{}{suffix}", (round * count + i) * 7919 % 20_000))
+    };
+    let expiry = |round| members(&format!("HEXPIRE k {} FIELDS 5", 100 + round), 5, round, "");
+    let cases: [(&str, &str, &dyn Fn(usize) -> String); 5] = [
+        ("HSET k", " free", &|round| members("HSET k", 5, round, " busy")),
+        ("HSET k", " free", &expiry),
+        ("SADD k", "", &|round| members("SREM k", 5, round, "")),
+        ("RPUSH k", "", &|_| "LTRIM k 0 -3".to_owned()),
+        ("RPUSH k", "", &|_| "LPOP k 5".to_owned()),
+    ];
+    for (fill, suffix, write) in cases {
+        let mut leader = Leader::new();
+        (0..20).for_each(|round| _ = leader.run(&members(fill, 1000, round, suffix)));
+        (0..1000).for_each(|round| _ = leader.run(&write(round)));
+        assert_eq!(leader.uncommitted.len(), 1020, "{}", write(0));
+        let (mut follower, slices) = follow(&leader, Work::LIMIT);
+        assert!(!slices.contains(&true), "{}", write(0));
+        assert!(contents(&mut follower) == contents(&mut leader.store));
+    }
+}
+
+#[test]
+fn large_old_values_end_a_slice_and_a_replay_keeps_none() {
+    let mut leader = Leader::new();
+    (0..50).for_each(|batch| _ = leader.run(&line("HSET k", 1000, |i| format!("driver:{batch}:{i} 12.50,48.85"))));
+    (0..100).for_each(|_| _ = leader.run("COPY k {k}copy REPLACE"));
+    let slices_with_garbage = follow(&leader, Work::LIMIT).1.into_iter().filter(|&is_large| is_large).count();
+    assert!(slices_with_garbage >= 5, "100 hashes of over a megabyte were left by {slices_with_garbage} slices");
+    assert_eq!(follow(&leader, Work::UNLIMITED).1, [false]);
+}

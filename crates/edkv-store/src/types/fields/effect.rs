@@ -149,10 +149,10 @@ pub(crate) fn apply(change: &Change, target: Target, encoded: &[u8]) -> Undo {
             table
         }
     };
-    let unshared = edits.map(|(edit, _)| table.edit_clone(edit)).sum();
+    let (unshared, count) = edits.fold((0, 0), |(bytes, count), (edit, _)| (bytes + table.edit_clone(edit), count + 1));
     let collection = if change.kind == Kind::Set { Collection::Set } else { Collection::Hash };
     let new = (table.len() > 0).then(|| New::indexed(change.key, change.expires_at, collection(table)));
-    target.replace_sharing(new, unshared)
+    target.replace_sharing(new, unshared, count)
 }
 
 /// The kind of the packed record whose fields are `body`, after `change`.

@@ -141,13 +141,14 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
             }
         }
     };
-    let mut unshared = 0;
+    let (mut unshared, mut count) = (0, 0);
     for (edit, encoded) in edits {
         let ((first, last), before, mut replaced) = (edit.names(), tree.memory(), 0);
         unshared +=
             tree.shared_memory(sort_key(first)) + if first == last { 0 } else { tree.shared_memory(sort_key(last)) };
         edit_tree(&mut tree, edit, encoded, |old| replaced = old.len());
         unshared += before.saturating_sub(tree.memory()).max(replaced);
+        count += 1;
     }
     let (mut body, mut record) = (Buffer::new(), Buffer::new());
     let collection = if change.kind == Kind::List { Collection::List } else { Collection::Stream };
@@ -157,7 +158,7 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
         tree.at(0..tree.len()).for_each(|element| body.extend_from_slice(element));
         (!body.is_empty()).then(|| New::pack(&Change { body: &body, ..*change }, &mut record))
     };
-    target.replace_sharing(new, unshared)
+    target.replace_sharing(new, unshared, count)
 }
 
 /// Whether the edits are few, have a small inverse, and cannot empty the tree.

@@ -7,5 +7,6 @@ mod full_memory;
 pub(crate) mod heavy_commands;
 mod limits;
 mod memory;
+mod old_versions;
 mod one_core;
 mod write_floods;
