@@ -95,11 +95,9 @@ impl<'a> Target<'a> {
     /// If no undo needs the old record, and it has only what so many `edits` have just copied, it is freed at once. That
     /// takes no longer than the copying, and those copies can be a thousand times as large as the change.
     pub(crate) fn replace_sharing(self, new: Option<New>, unshared: usize, edits: usize) -> Undo {
-        let is_for_good = self.saved.is_none();
-        match self.set(new, unshared) {
-            Undo::Held(old) if is_for_good && old.memory() <= edits * COPIED_BY_AN_EDIT => Undo::Overwritten,
-            undo => undo,
-        }
+        let (is_for_good, undo) = (self.saved.is_none(), self.set(new, unshared));
+        let is_quick_to_free = matches!(&undo, Undo::Held(old) if old.memory() <= edits * COPIED_BY_AN_EDIT);
+        if is_for_good && is_quick_to_free { Undo::Overwritten } else { undo }
     }
 
     #[inline(always)]
