@@ -96,7 +96,7 @@ pub(crate) async fn leave(host: LocalHost) {
 pub(crate) fn close_log(host: LocalHost, standing: Standing, directory: Reserve) {
     let closing = move || {
         standing.close()?;
-        drop(save_small_files(host, &directory));
+        save_small_files(host, &directory);
         drop(host.cluster.covered.close(&directory, &host.cluster.placement()));
         Ok(())
     };

@@ -23,8 +23,8 @@ const PAUSE_PER_SAVE: u32 = 4;
 /// How often a node whose disk is in doubt looks whether its replicas have been verified.
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
-/// Renews the node's watchword after each removal, and saves what the node knows of others. A failed write is tried
-/// again, and the log thread reports a disk that has failed.
+/// Renews the node's watchword after each removal, and saves what the node knows of others. A failed write is
+/// reported, and soon tried again.
 pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file: MemberFile) {
     tokio::spawn(keep_sightings(host, disk.clone()));
     let mut placements = host.cluster.placements();
@@ -43,12 +43,13 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
             let (file, disk, placement) = (member_file.clone(), disk.clone(), placement.clone());
             drop(spawn_blocking(move || note_saved(&file, &disk, &placement)).await);
         }
-        drop(spawn_blocking(move || save_small_files(host, &disk)).await);
+        let is_saved = spawn_blocking(move || save_small_files(host, &disk)).await.unwrap_or(false);
         let news = placements.wait_for(|it| it.removed.len() > placement.removed.len() || id_in_force(it) != id);
-        tokio::select! { _ = news => {}, () = sleep(SAVE_EVERY) => {} }
+        tokio::select! { _ = news => {}, () = sleep(if is_saved { SAVE_EVERY } else { SIGHTINGS_PAUSE }) => {} }
     }
 }
 
+/// What fails here stays unsaved, so [`save_small_files`] meets the failure too, and reports it.
 async fn keep_sightings(host: LocalHost, disk: Reserve) {
     loop {
         let (began, disk) = (Instant::now(), disk.clone());
@@ -59,8 +60,23 @@ async fn keep_sightings(host: LocalHost, disk: Reserve) {
     }
 }
 
-/// This blocks on the disk.
-pub(super) fn save_small_files(host: LocalHost, disk: &Reserve) -> io::Result<()> {
+/// Returns whether all are saved. A failure goes to the log, and stays in the status until a save succeeds. This blocks on the disk.
+pub(super) fn save_small_files(host: LocalHost, disk: &Reserve) -> bool {
+    let problem = try_to_save_small_files(host, disk).err().map(|error| {
+        format!(
+            "the node cannot save its sightings of other nodes' logs and clocks ({error}), so old copies of their disks may go \
+             unnoticed. Check its data directory."
+        )
+    });
+    match (std::mem::replace(&mut *host.cluster.saving_problem.lock(), problem.clone()), &problem) {
+        (None, Some(problem)) => tracing::warn!("{problem}"),
+        (Some(_), None) => tracing::info!("the node saves its sightings again"),
+        _ => {}
+    }
+    problem.is_none()
+}
+
+fn try_to_save_small_files(host: LocalHost, disk: &Reserve) -> io::Result<()> {
     let cluster = host.cluster;
     let (placement, key) = (cluster.placement(), sealing_key(cluster.peer_tls.as_ref()));
     let saved = cluster.watchwords.save(disk, &placement, |secret| key.as_ref()?.seal(secret));

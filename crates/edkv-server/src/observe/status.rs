@@ -117,6 +117,7 @@ impl StatusReporter {
                 .chain(self.client_problem())
                 .chain(self.users_problem())
                 .chain(self.host.cluster.source_problem.lock().clone())
+                .chain(self.host.cluster.saving_problem.lock().clone())
                 .chain(self.host.cluster.archiving.problem.lock().clone())
                 .chain(self.memory.limit_problem())
                 .collect(),

@@ -81,6 +81,8 @@ pub(crate) struct Cluster {
     pub(crate) archiving: super::Archiving,
     /// Why a standby's node cannot follow its source, if it cannot.
     pub(crate) source_problem: Mutex<Option<String>>,
+    /// Why the node cannot save its small files, if it cannot.
+    pub(crate) saving_problem: Mutex<Option<String>>,
     /// When the latest of the admin operations that have come to this node began (`commands/tickets.rs`).
     pub(crate) latest_admin_op: Mutex<Option<ed_raft::Time>>,
     /// Notified when the node learns that it has been removed from the cluster.
@@ -136,6 +138,7 @@ impl Cluster {
             id_for_clients: Mutex::default(),
             archiving: Default::default(),
             source_problem: Mutex::default(),
+            saving_problem: Mutex::default(),
             latest_admin_op: Mutex::default(),
             removed: Notify::new(),
             unreadable: watch::Sender::new(None),

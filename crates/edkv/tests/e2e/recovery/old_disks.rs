@@ -168,3 +168,18 @@ fn a_witness_saves_its_sightings_several_times_in_two_seconds() -> Result<()> {
         Ok(matches!(saved_at[..], [.., first, _, third] if third - first < Duration::from_secs(2)))
     })
 }
+
+#[test]
+fn a_witness_that_cannot_save_its_sightings_says_so_until_it_can() -> Result<()> {
+    const WORDS: &str = "cannot save its sightings";
+    let cluster = start(small())?;
+    let (mut router, witness) = (Router::new(&cluster), cluster.node("c0"));
+    let obstacle = witness.data_dir().join("sightings.partial");
+    // A save that is under way has a file there.
+    wait_until("the obstacle", || Ok(fs::create_dir(&obstacle).is_ok()))?;
+    let is_reported = || Ok(witness.status()?.problems.iter().any(|problem| problem.contains(WORDS)));
+    wait_until("a report", || router.save(&Records::small(0..1)).and_then(|()| is_reported()))?;
+    wait_until("a line in the log", || Ok(witness.log().contains(WORDS)))?;
+    fs::remove_dir(&obstacle)?;
+    wait_until("the end of the report", || Ok(!is_reported()?))
+}
