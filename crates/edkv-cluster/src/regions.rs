@@ -135,6 +135,9 @@ pub enum RegionChange {
     Yield(RoleId, RoleId, Box<SourceRules>),
     /// On a standby of an archive: names the moment that every shard must have, and takes its users and settings.
     Show(Box<(Shown, Rules)>),
+    /// On a standby that has taken over: stops it, since its source with this link has been [forced open](overrules) instead.
+    /// The second id is the stop's.
+    Concede(RoleId, RoleId),
 }
 
 impl Regions {
@@ -221,6 +224,21 @@ pub fn role_ids(ids: &[ClusterId]) -> Vec<RoleId> {
     ids.iter().map(|id| RoleId::from_entropy(id.0)).collect()
 }
 
+/// The old primary, if the cluster has taken over as planned, and that one has yet to hear that it is to follow.
+pub fn awaited_follower(placement: &Placement) -> Option<Standby> {
+    let regions = &placement.settings.regions;
+    let has_left = regions.source.as_ref().is_some_and(|source| source.is_left);
+    regions.standby.filter(|it| has_left && it.link.twin() == placement.reign())
+}
+
+/// Whether `placement` is that of a primary that was forced open after it had ended for the standby with `link`, which now has
+/// these `rules`. The forced promotion came later, and so stands.
+pub fn overrules(placement: &Placement, link: RoleId, rules: &SourceRules) -> bool {
+    placement.settings.regions.standby.is_some_and(|it| it.link == link)
+        && Role::under(placement.settings.role) == Role::Primary
+        && !rules.ids.contains(&placement.reign())
+}
+
 /// Call when the cluster is about to be ordered into `role`.
 pub(crate) fn take_up_role(placement: &mut Placement, role: Role, id: RoleId) -> Result<(), BadAdminOp> {
     let (is_remote, present) = (placement.settings.is_remote(), Role::under(placement.settings.role));
@@ -277,6 +295,7 @@ pub(crate) fn change(placement: &mut Placement, change: &RegionChange) -> Result
         RegionChange::Halt { id, is_remote, seen } => return halt(placement, id, is_remote, seen),
         RegionChange::TakeOver { standby, seen } => return take_over(placement, standby, seen),
         RegionChange::Yield(link, id, ref rules) => return yield_to(placement, link, id, rules),
+        RegionChange::Concede(link, id) => return concede(placement, link, id),
         RegionChange::Follow { link, ref seeds, ref ids, seen } => return follow(placement, link, (seeds, ids), seen),
         RegionChange::Copy(link, ref rules) => return copy(placement, link, rules),
         RegionChange::Forget(link) => _ = regions.source.take_if(|it| it.link == link && it.is_left),
@@ -329,12 +348,25 @@ fn take_over(placement: &mut Placement, standby: Standby, seen: u64) -> Result<(
 
 fn yield_to(placement: &mut Placement, link: RoleId, id: RoleId, rules: &SourceRules) -> Result<(), BadAdminOp> {
     let is_linked = placement.settings.regions.standby.is_some_and(|it| it.link == link);
+    let is_opening =
+        is_linked && placement.settings.regions.is_deposed && Role::under(placement.settings.role) == Role::Stopped;
+    if is_opening || overrules(placement, link, rules) {
+        return refuse("the cluster has been promoted by force since it ended".into());
+    }
     let next = placement.settings.role.and_then(|order| order.next_link());
     let Some(next) = next.filter(|next| is_linked && rules.ids.contains(&next.twin())) else {
         return depose(placement, link, id);
     };
     follow(placement, next, (&rules.addresses, &rules.ids), placement.version)?;
     copy(placement, next, rules)
+}
+
+fn concede(placement: &mut Placement, link: RoleId, id: RoleId) -> Result<(), BadAdminOp> {
+    let Some(follower) = awaited_follower(placement) else { return Ok(()) };
+    match placement.settings.regions.source.take_if(|it| it.link == link) {
+        Some(_) => depose(placement, follower.link, id),
+        None => Ok(()),
+    }
 }
 
 fn attach(placement: &mut Placement, standby: Standby, shards: u32) -> Result<(), BadAdminOp> {

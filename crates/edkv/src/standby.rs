@@ -93,6 +93,8 @@ pub(crate) fn promote(PromoteArgs { force, stop_source, remote }: PromoteArgs) -
         let placement = Switch { is_forced: force, cutover, has_submitted: is_planned, ..switch }.run().await?;
         if is_planned {
             switchover::await_the_old_primary(client, &placement, remote.timeout).await?;
+        } else if force {
+            switchover::give_up_the_old_primary(client, &placement, remote.timeout).await?;
         }
         let mut report = report(&placement, "is a primary. Every shard takes its clients' writes.");
         if let Some(&id) = placement.ids_for_clients().last().filter(|_| force || is_planned) {

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use edkv_client::Client;
-use edkv_cluster::Placement;
+use edkv_cluster::regions::{RegionChange, awaited_follower};
+use edkv_cluster::{AdminOp, Placement, Settings};
 use edkv_core::standby::switchover::{Move, Obstacle, Side, next_move};
 use edkv_secure::Credentials;
 use edkv_wire::META_GROUP;
@@ -54,6 +55,21 @@ pub(crate) async fn await_the_old_primary(
     }
     let why = "this cluster is the primary, but the old one has yet to hear of that";
     Err(Failure::new(Exit::Unknown, why, "It stays stopped until this cluster reaches it, and then follows."))
+}
+
+/// If the cluster has taken over in an unfinished switchover, leaves it as a forced promotion would: it confirms by itself, and
+/// stops the old primary.
+pub(crate) async fn give_up_the_old_primary(
+    client: Client,
+    placement: &Placement,
+    time_limit: Duration,
+) -> Result<(), Failure> {
+    let Some(follower) = awaited_follower(placement) else { return Ok(()) };
+    let mut own = PlacementClient::new(client, time_limit);
+    own.outlast_ids(placement);
+    latest(&mut own).await?;
+    own.submit(&AdminOp::Set { name: Settings::DURABILITY.into(), value: "region".into() }).await?;
+    own.submit(&AdminOp::Region(RegionChange::Detach(follower.link))).await
 }
 
 async fn latest(cluster: &mut PlacementClient) -> Result<Placement, Failure> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ed_raft::Time;
-use edkv_cluster::regions::{RegionChange, SourceRules};
+use edkv_cluster::regions::{RegionChange, SourceRules, awaited_follower, overrules};
 use edkv_cluster::{AdminOp, Placement};
 use edkv_store::relayed::Progress;
 use edkv_wire::standby::RoleId;
@@ -72,6 +72,8 @@ pub enum Reply {
     Refused(Refusal),
     /// To [`Wish::Acks`].
     Heard,
+    /// To [`Wish::Yield`]: the source has been promoted by force meanwhile, so the standby must stop.
+    Overruled,
 }
 
 /// What a standby has made of a [`Reply`].
@@ -147,9 +149,8 @@ impl Request {
         let placement = host.placement();
         let source = placement.settings.regions.source.as_ref()?;
         host.with_shard(META_GROUP, |group| group.serving(host.now()).ok())??;
-        let is_planned = placement.settings.regions.standby.is_some_and(|it| it.link.twin() == placement.reign());
         let wish = match source.is_left {
-            true if is_planned => Wish::Yield(placement.rules_for_standby().into()),
+            true if awaited_follower(&placement).is_some() => Wish::Yield(placement.rules_for_standby().into()),
             true => Wish::Depose,
             false => Wish::Rules(known.max(source.stamp)),
         };
@@ -163,7 +164,11 @@ impl Request {
         // Only the meta group's leader knows that the link is gone.
         let leave = |change| if submit(host, change) == Ok(true) { Reply::Deposed } else { Reply::Later };
         let stop_id = || RoleId::from_entropy(host.entropy());
+        // The name by which the standby knows its source may have been turned to the standby.
+        let is_own = placement.settings.regions.source.as_ref().is_some_and(|source| source.link == self.link);
         match &self.wish {
+            Wish::Depose | Wish::Yield(_) if is_own => Reply::Later,
+            Wish::Yield(rules) if overrules(&placement, self.link, rules) => Reply::Overruled,
             Wish::Depose => leave(RegionChange::Depose(self.link, stop_id())),
             Wish::Yield(rules) => leave(RegionChange::Yield(self.link, stop_id(), rules.clone())),
             _ if !is_linked => Reply::Refused(Refusal::Unlinked),
@@ -209,6 +214,9 @@ impl Request {
                 .map(taken)
                 .map_err(|why| format!("its users and settings cannot be copied: {why}")),
             (Wish::Depose | Wish::Yield(_), Reply::Deposed) => submit(host, RegionChange::Forget(self.link)).map(taken),
+            (Wish::Yield(_), Reply::Overruled) => {
+                submit(host, RegionChange::Concede(self.link, RoleId::from_entropy(host.entropy()))).map(taken)
+            }
             (_, Reply::Later) => Ok(Taken::Elsewhere),
             (_, Reply::Refused(why)) => Err(why.to_string()),
             _ => Err("its reply is to another request".to_owned()),

@@ -2,9 +2,11 @@
 
 use anyhow::Result;
 use edkv_cluster::AdminOp;
-use edkv_cluster::regions::RegionChange;
+use edkv_cluster::regions::{RegionChange, Standby};
+use edkv_core::standby::relay::{self, Request, Wish};
 use edkv_lab::{Cluster, Options, wait_for, wait_until};
 use edkv_wire::resp::Reply;
+use edkv_wire::standby::{Role, RoleId};
 
 use super::remote::{Record, set};
 use super::{Regions, call, catch_up, check_error, copy_of, expect, promote, seeds};
@@ -23,6 +25,30 @@ fn end(source: &Cluster) -> Result<()> {
     source.admin(&AdminOp::Region(RegionChange::End { link, seen: placement.version }))?;
     wait_until("the end", || Ok(matches!(call(&mut Router::new(source), "SET late write")?, Reply::Error(_))))?;
     await_new_id(source)
+}
+
+/// Does the whole switchover, except that the new primary cannot tell the old one.
+fn take_over_unheard(regions @ Regions { east, west, wan }: &Regions) -> Result<()> {
+    end(east)?;
+    regions.catch_up()?;
+    let theirs = east.current_placement()?;
+    wait_until("the last rules", || {
+        Ok(west.current_placement()?.settings.regions.ancestry().contains(&theirs.reign()))
+    })?;
+    wan.cut();
+    let link = theirs.settings.role.and_then(|order| order.next_link()).expect("it has ended");
+    let (is_remote, seen) = (theirs.settings.is_remote(), west.current_placement()?.version);
+    west.admin(&AdminOp::Region(RegionChange::Halt { id: link.twin(), is_remote, seen }))?;
+    wait_until("the halt", || has_role(west, Role::Stopped))?;
+    let standby = Standby { link, cluster: RoleId::from_entropy(theirs.first_id().0) };
+    west.admin(&AdminOp::Region(RegionChange::TakeOver { standby, seen: west.current_placement()?.version }))?;
+    wait_until("the new reign", || has_role(west, Role::Primary))?;
+    await_new_id(west)
+}
+
+fn has_role(cluster: &Cluster, role: Role) -> Result<bool> {
+    let replicas = cluster.node("a0").status()?.replicas;
+    Ok(replicas.iter().any(|it| it.shard == 0 && it.serving && Role::under(it.role_order) == role))
 }
 
 /// A node closes its connections as its id changes, and so would fail a command that is just connecting.
@@ -75,6 +101,43 @@ fn an_unfinished_switchover_can_be_forced_in_either_region() -> Result<()> {
         assert_eq!(call(&mut Router::new(standby), "GET fare")?, bulk("due"));
     }
     Ok(())
+}
+
+#[test]
+fn the_region_that_is_forced_after_an_unheard_takeover_confirms_and_stays_the_primary() -> Result<()> {
+    for is_east_forced in [true, false] {
+        let regions @ Regions { east, west, wan } = &Regions::start(Options { shards: 1, ..single() })?;
+        set(east, "durability", "remote")?;
+        take_over_unheard(regions)?;
+        let (forced, failed) = if is_east_forced { (east, west) } else { (west, east) };
+        promote(forced)?;
+        expect(forced, &["config"], 0, "durability = region")?;
+        Router::new(forced).save(&Records::small(0..20))?;
+
+        wan.heal();
+        wait_until("one region to stop", || Ok(has_role(east, Role::Stopped)? || has_role(west, Role::Stopped)?))?;
+        assert!(has_role(forced, Role::Primary)?, "the region that returned has stopped the forced one");
+        wait_until("the end of the link", || Ok(west.current_placement()?.settings.regions.source.is_none()))?;
+        await_new_id(failed)?;
+        expect(failed, &["follow", &seeds(forced), "--discard"], 0, "")?;
+        catch_up(forced, failed)?;
+        [forced, failed].into_iter().try_for_each(|cluster| Router::new(cluster).check(&Records::small(0..20)))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_primary_that_dials_itself_does_not_take_the_old_one_for_stopped() -> Result<()> {
+    let regions @ Regions { east, west, wan } = &Regions::start(Options { shards: 1, ..single() })?;
+    regions.catch_up()?;
+    wan.cut();
+    promote(west)?;
+    let request = Request::new(&west.current_placement()?, Wish::Depose).expect("it has yet to reach its source");
+    await_new_id(west)?;
+    let answer = west.node("a0").connect()?.call(&[&b"ED.TAIL"[..], &postcard::to_stdvec(&request)?])?;
+    assert_eq!(postcard::from_bytes::<relay::Reply>(answer.as_bytes().unwrap_or_default())?, relay::Reply::Later);
+    wan.heal();
+    wait_until("the old primary to stop", || has_role(east, Role::Stopped))
 }
 
 #[test]
