@@ -359,9 +359,10 @@ impl<'a> Review<'a> {
     }
 
     /// How much larger than the data the files may be before an idle node compacts them. Even an empty group's
-    /// checkpoint would take a block.
+    /// checkpoint would take a block. A full disk tolerates less, since another program may need the space.
     fn tolerance(&self) -> u64 {
-        self.data / 2 + (self.segment / 4).max(self.groups.len() as u64 * (self.segment >> 12))
+        let parts = if self.growth() == 0 { 4 } else { 1 };
+        self.data / 2 / parts + (self.segment / 4 / parts).max(self.groups.len() as u64 * (self.segment >> 12))
     }
 
     fn is_idle_and_wasteful(&self) -> bool {

@@ -430,3 +430,17 @@ fn a_start_that_deletes_a_leftover_file_and_then_meets_a_quota_uses_the_reserve(
     fixture.disk.put_file("incomplete-segment-0000000099", vec![0; 5000]);
     fixture.steps(&[Step::Restart]);
 }
+
+#[test]
+fn an_idle_host_keeps_little_garbage_while_its_disk_is_full() {
+    for deletes in [200, 400, 600] {
+        let mut host = Host::new(1, None, 0);
+        (0..2000).for_each(|_| assert!(host.write(Write::Add)));
+        host.settle(true);
+        host.take_free_space();
+        (0..deletes).for_each(|_| assert!(host.write(Write::Delete)));
+        host.settle(true);
+        let (used, live) = (host.space.used_bytes, host.live());
+        assert!(host.space.is_full && used <= live + live / 8 + SEGMENT / 8, "{used} bytes hold {live}");
+    }
+}
