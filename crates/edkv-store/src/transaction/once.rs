@@ -92,13 +92,15 @@ impl Transaction<'_> {
         let may_overdraw =
             self.keyspace.ids.memory() + size < OVERDRAFT_BYTES.max(self.memory_at_start / OVERDRAFT_PART);
         let is_repaid = self.growth + size as isize <= 0;
+        // The data bounds the deletes, and so the small ids that come with them. Nothing bounds new expiries.
+        let is_bounded = size <= SMALL_BYTES && (self.growth < 0 || may_overdraw);
         let is_excused = || may_overdraw || is_repaid || self.fits_reserve(size);
         match self.context.growth {
             Growth::UpTo(room) if size > room && !is_excused() => Err(Abort::Growth(OUT_OF_MEMORY)),
             Growth::Refused(error) if !is_excused() => Err(Abort::Growth(error)),
-            // A disk is full. The data bounds the deletes, and so the small ids that come with them.
+            // A disk is full.
             Growth::MustShrink(error) | Growth::MustRepay(error, _) | Growth::OnlyLargeDeletes(error, _)
-                if self.scratch.effect.is_empty() || (size > SMALL_BYTES && !is_repaid) =>
+                if self.scratch.effect.is_empty() || !(is_bounded || is_repaid) =>
             {
                 Err(Abort::Growth(error))
             }

@@ -184,6 +184,40 @@ fn a_full_node_refuses_new_ids_and_keeps_the_old_ones() {
 }
 
 #[test]
+fn a_full_disk_takes_many_ids_only_with_writes_that_shrink_the_data() {
+    let mut leader = Leader::new();
+    (0..3000).for_each(|key| _ = leader.run(&format!("SET {key} value")));
+    leader.context.growth = Growth::MustShrink("DISKFULL");
+    let renew = |id: &u32| once(&mut leader, &id.to_string(), &format!("EXPIRE 0 {}", 100 + id)) == "1";
+    let taken = (0..10_000).take_while(renew).count();
+    assert!((100..2_000).contains(&taken), "{taken}");
+    (0..3000).for_each(|key| assert_eq!(once(&mut leader, &format!("delete{key}"), &format!("DEL {key}")), "1"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the pop is refused")]
+fn a_pop_with_an_id_drains_a_queue_that_has_filled_the_disk() {
+    let (mut leader, job) = (Leader::new(), "j".repeat(300));
+    (0..100).for_each(|_| _ = leader.run(&format!("RPUSH jobs {job}")));
+    leader.context.growth = Growth::MustShrink("DISKFULL");
+    assert!(once(&mut leader, "a", "LPOP jobs").contains(&job), "known issue: the pop is refused");
+}
+
+/// A node can have 16,384 shards, and keeps 3/16 of its memory for all that no share counts.
+#[test]
+#[should_panic(expected = "known issue: a small shard overdraws")]
+fn the_ids_that_a_full_node_still_takes_are_in_proportion_to_its_keys() {
+    let (mut leader, write) = (Leader::new(), format!("GETSET trip {}", "t".repeat(4000)));
+    leader.run(&write);
+    leader.commit_all();
+    let before = leader.store.memory();
+    leader.context.growth = Growth::Refused(OUT_OF_MEMORY);
+    (0..20).for_each(|id| _ = once(&mut leader, &id.to_string(), &write));
+    leader.commit_all();
+    assert!(leader.store.memory() < before + (16 << 10), "known issue: a small shard overdraws");
+}
+
+#[test]
 fn no_id_is_logged_before_version_4() {
     let mut leader = Leader::new();
     assert!(once_at(&mut leader, Version::THIRD, "a", "INCR fare").0.contains("needs cluster version 4"));
