@@ -140,6 +140,12 @@ impl Placement {
         }))
     }
 
+    /// Whether another order, or a change of the users, has come since the version that the order `name` was given on.
+    pub fn has_overtaken(&self, name: OrderName) -> bool {
+        let last_order = self.orders.last().map_or(0, |order| order.revision);
+        last_order.max(self.users.version.saturating_sub(1)) > name.after
+    }
+
     pub(crate) fn set(&mut self, name: &str, value: &str) -> Result<(), BadAdminOp> {
         let settings = self.settings.with(name, value)?;
         if name == Settings::DURABILITY && settings.is_remote() && settings.regions.standby.is_none() {

@@ -42,9 +42,19 @@ pub enum Outcome {
 ///
 /// Give every attempt the same `name`. Without one, an operation that somebody has undone since is applied again.
 pub fn submit_admin_op(host: &impl Host, op: &AdminOp, name: Option<OrderName>) -> Result<Outcome, Refusal> {
+    submit_admin_op_if(host, op, name, |_| true).map(|outcome| outcome.expect("the condition holds"))
+}
+
+/// Like [`submit_admin_op`], but changes only a placement that meets the `condition`. Gives `None` if a durable one does not.
+pub fn submit_admin_op_if(
+    host: &impl Host,
+    op: &AdminOp,
+    name: Option<OrderName>,
+    condition: impl Fn(&Placement) -> bool,
+) -> Result<Option<Outcome>, Refusal> {
     let Reading { placement, is_durable, mark } = read(host)?;
-    Ok(match name.map_or_else(|| placement.apply(op), |name| placement.apply_once(op, name)) {
-        Ok(Some(next)) => match check_size(&next) {
+    Ok(Some(match name.map_or_else(|| placement.apply(op), |name| placement.apply_once(op, name)) {
+        Ok(Some(next)) if condition(&placement) => match check_size(&next) {
             // Moves may have taken the placement past the limit, and the operator must be able to shrink it.
             Err(why) if matches!(op, AdminOp::Add(_) | AdminOp::Announce(_) | AdminOp::Replace { .. }) => {
                 Outcome::Refused(why.into())
@@ -52,6 +62,10 @@ pub fn submit_admin_op(host: &impl Host, op: &AdminOp, name: Option<OrderName>) 
             _ => write(host, mark, &next).map(|()| Outcome::Pending)?,
         },
         _ if !is_durable => Outcome::Pending,
+        Ok(Some(_)) => {
+            host.learn(placement);
+            return Ok(None);
+        }
         Ok(None) => {
             // The caller may next ask this node for that version of the placement.
             let version = placement.version;
@@ -62,7 +76,7 @@ pub fn submit_admin_op(host: &impl Host, op: &AdminOp, name: Option<OrderName>) 
             host.learn(placement);
             Outcome::Refused(why)
         }
-    })
+    }))
 }
 
 /// Submits a step of a recovery, if this node leads the meta group of `cluster`. Returns whether the step is durable. If it

@@ -36,7 +36,7 @@ pub use self::availability::Availability;
 pub use self::detector::Detector;
 pub use self::gossip::{GossipCursor, GossipUpdate};
 pub use self::leaders::{LeaderInfo, Leaders, Tenure};
-pub use self::meta_group::{Outcome, Planning, check_size, submit_admin_op, unconfirmed_version};
+pub use self::meta_group::{Outcome, Planning, check_size, submit_admin_op, submit_admin_op_if, unconfirmed_version};
 pub(crate) use self::meta_group::{could_be_meta_group, last_logged_placement, submit_recovery_step};
 pub use self::repair_status::repair_status;
 pub(crate) use self::replicas::{AMPLE_LEASE, feed_keys, feed_setting, restart_replica};

@@ -101,6 +101,11 @@ impl Runner {
         if self.session.caller.is_killed() {
             return Err(io::Error::other("it was killed"));
         }
+        while let Some(probe) = self.session.caller.probes.as_mut().and_then(|probes| probes.try_recv().ok()) {
+            if !self.at_end && !has_hung_up(socket)? {
+                _ = probe.send(());
+            }
+        }
         let has_waited = self.after_pause.take().is_some();
         if !input.is_empty() && self.waits_after_pause(cx, ahead.as_ref().map_or_else(clock::now, |it| it.now)) {
             self.is_hungry = false;

@@ -11,6 +11,7 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::Writer;
 use parking_lot::Mutex;
 
+use super::asker::{Asker, Basis, await_change};
 use super::{Call, Command, Context};
 use crate::net::passwords::Logins;
 use crate::net::users::{Directory, Rights};
@@ -81,12 +82,6 @@ pub(super) fn may_run(grant: &Grant, name: &str) -> bool {
     Context::table().named(name.as_bytes()).is_some_and(|command| grant.check(command, &[name.as_bytes()]).is_ok())
 }
 
-/// Whether the caller's rules allow `ACL SETUSER`.
-pub(super) fn may_set_users(call: &Call) -> bool {
-    let (args, grant) = ([&b"acl"[..], b"setuser", b"any"], call.caller.client.permissions.grant());
-    Context::table().named(args[0]).is_some_and(|command| grant.check(command, &args).is_ok())
-}
-
 /// `ACL SETUSER name [rule ...]`
 fn set_user(call: &mut Call, args: Args) -> Result {
     let name = check_name(args[2]).map_err(|why| bad_input(why.0))?;
@@ -108,7 +103,7 @@ fn set_user(call: &mut Call, args: Args) -> Result {
         are_reset: rules.iter().any(is_reset),
         removed: rules.iter().filter_map(removed).collect(),
     });
-    change_users(call, files, move |directory, elsewhere| {
+    change_users(call, args, files, move |directory, elsewhere| {
         let entry = directory.entry_after(&own_name, &rules, elsewhere, Context::table())?;
         Ok(Plan { entries: vec![(own_name.clone(), Some(entry))], is_removal: directory.is_removal(&own_name, &rules) })
     })?;
@@ -125,7 +120,7 @@ fn delete_users(call: &mut Call, args: Args) -> Result {
         return Err(bad_input(format!("The '{name}' user cannot be removed")));
     }
     call.caller.describe_for_audit(names.join(" "));
-    let deleted = change_users(call, None, move |directory, _| {
+    let deleted = change_users(call, args, None, move |directory, _| {
         let known = names.iter().filter(|name| directory.grant(name).is_some());
         Ok(Plan { entries: known.map(|name| (name.clone(), None)).collect(), is_removal: true })
     })?;
@@ -165,30 +160,27 @@ impl InFiles {
 /// passwords that the other nodes accept for a built-in user whose `files` are reset.
 fn change_users(
     call: &mut Call,
+    args: Args,
     files: Option<InFiles>,
     plan: impl Fn(&Directory, &[PasswordHash]) -> Result<Plan, BadRule> + Send + Sync + 'static,
 ) -> Result<i64> {
-    super::check_loaded(call)?;
-    let (host, logins, main_thread) = (call.node.host, call.node.security.logins.clone(), &call.node.main_thread);
-    let asker = call.caller.client.permissions.grant();
+    let (host, logins) = (call.node.host, call.node.security.logins.clone());
+    let user = call.caller.client.permissions.grant();
     call.caller.client.is_changing_users.store(true, SeqCst);
-    let outcome = call.await_host(|verdict, waker| {
-        main_thread.spawn(async move {
-            let (elsewhere, is_complete) = match files.as_ref().filter(|it| it.are_reset) {
-                Some(files) => peer::passwords_elsewhere(host.cluster, asker.name(), files.name).await,
-                None => (Vec::new(), Ok(())),
-            };
-            let changed = carry_out(host, &logins, |directory| plan(directory, &elsewhere)).await;
-            _ = verdict.set(match (changed, is_complete) {
-                (Ok(_) | Err(ErrorReply::Unknown(_)), Err(incomplete)) => Err(incomplete),
-                (Err(absent), _) if BadRule(absent.to_string()).is_of_absent_password() => match files {
-                    Some(files) => files.check_absent(host, &logins, asker.name()).await.and(Err(absent)),
-                    None => Err(absent),
-                },
-                (changed, _) => changed.map(|change| change.entries.len() as i64),
-            });
-            drop(waker);
-        });
+    let outcome = await_change(call, args, async move |asker, basis| {
+        let (elsewhere, is_complete) = match files.as_ref().filter(|it| it.are_reset) {
+            Some(files) => peer::passwords_elsewhere(host.cluster, user.name(), files.name).await,
+            None => (Vec::new(), Ok(())),
+        };
+        let changed = carry_out(host, &asker, basis, |directory| plan(directory, &elsewhere)).await;
+        match (changed, is_complete) {
+            (Ok(_) | Err(ErrorReply::Unknown(_)), Err(incomplete)) => Err(incomplete),
+            (Err(absent), _) if BadRule(absent.to_string()).is_of_absent_password() => match files {
+                Some(files) => files.check_absent(host, &logins, user.name()).await.and(Err(absent)),
+                None => Err(absent),
+            },
+            (changed, _) => changed.map(|change| change.entries.len() as i64),
+        }
     });
     if !matches!(outcome, Err(Stop::Suspend(_))) {
         call.caller.client.is_changing_users.store(false, SeqCst);
@@ -205,14 +197,15 @@ fn change_users(
 /// or an earlier try may have removed the password only here. So the error waits until every node has the same users.
 async fn carry_out(
     host: LocalHost,
-    logins: &Logins,
+    asker: &Asker,
+    basis: Basis,
     plan: impl Fn(&Directory) -> Result<Plan, BadRule>,
 ) -> Result<UsersChange, ErrorReply> {
     let withheld = Mutex::new(None);
-    let next_change = || {
-        let (directory, mut withheld) = (logins.directory(), withheld.lock());
+    let next_change = |directory: &Directory| {
+        let mut withheld = withheld.lock();
         *withheld = None;
-        let Plan { entries, is_removal } = match plan(&directory) {
+        let Plan { entries, is_removal } = match plan(directory) {
             Err(why) if why.is_of_absent_password() => {
                 *withheld = Some((why.clone(), directory.stored.version));
                 // Even an empty change would end the time in which any password logs in.
@@ -225,7 +218,7 @@ async fn carry_out(
         };
         Ok((UsersChange { base: directory.stored.version, entries: entries.into_iter().collect() }, is_removal))
     };
-    let changed = peer::change_users(host, next_change).await;
+    let changed = peer::change_users(host, asker, basis, next_change).await;
     let withheld = withheld.into_inner();
     match (changed, withheld) {
         (changed, None) => changed,

@@ -11,7 +11,9 @@ use edkv_core::replica::{Now, Shard};
 use edkv_session::{Attempt, Audited, Denial, Observed, Permissions, Right};
 use edkv_store::Lookups;
 use edkv_wire::ErrorReply;
+use tokio::sync::mpsc;
 
+use super::asker::Probe;
 use super::backup::Backup;
 use super::counting::{Counting, Logger};
 use super::tickets::KnownLeads;
@@ -50,6 +52,8 @@ pub(crate) struct Caller {
     pub(super) listed_at: Option<Time>,
     /// `Some` once the client has sent `MONITOR`.
     pub(super) monitor: Option<Arc<Monitor>>,
+    /// `Some` while the running command [changes the placement](super::asker).
+    pub(crate) probes: Option<mpsc::Receiver<Probe>>,
 }
 
 impl Caller {
@@ -73,6 +77,7 @@ impl Caller {
             awaited_survey: 0,
             listed_at: None,
             monitor: None,
+            probes: None,
         }
     }
 

@@ -2,7 +2,7 @@
 //! `ED.INIT`, which acts only on a node that is not yet in a cluster (see `lifecycle/startup/`).
 
 use edkv_cluster::regions::RegionChange;
-use edkv_cluster::{AdminOp, OrderName};
+use edkv_cluster::{AdminOp, OrderName, Placement};
 use edkv_core::bootstrap::{Request, Stage};
 use edkv_core::framing;
 use edkv_core::rebalance::{self, Outcome};
@@ -10,8 +10,11 @@ use edkv_session::{Args, Flags, Result, bad_input, number};
 use edkv_wire::{ErrorReply, META_GROUP};
 
 use super::access::is_operator;
+use super::asker::{has_right, lost_right};
 use super::tickets::unless_superseded;
 use super::{Call, Command};
+
+const SET_USER: Args = &[b"acl", b"setuser", b"any"];
 
 /// Decodes the request in `ED.INIT node request`. Fails if the request is addressed to another node.
 pub(crate) fn init_request(node: &str, args: Args) -> Result<Request, ErrorReply> {
@@ -91,8 +94,10 @@ fn place(call: &mut Call, args: Args) -> Result {
         [id, after] => Some(OrderName { id: number(id)?, after: number(after)? }),
         _ => return Err(bad_input("syntax error: use ED.PLACE operation [id version]")),
     };
+    let (host, logins, client) = (&call.node.host, &call.node.security.logins, call.caller.client.clone());
+    let sets_users = matches!(op, AdminOp::Region(RegionChange::Show(_)));
     let detail = match &op {
-        AdminOp::Region(RegionChange::Show(_)) if !super::acl::may_set_users(call) => {
+        _ if sets_users && !has_right(&client, &logins.directory(), SET_USER) => {
             return Err(edkv_wire::ErrorReply::Other(
                 "NOPERM a restore replaces the users, so it needs ACL SETUSER".into(),
             )
@@ -103,11 +108,16 @@ fn place(call: &mut Call, args: Args) -> Result {
         op => serde_json::to_string(op),
     };
     call.caller.describe_for_audit(detail.expect("an operation is plain data"));
-    let host = &call.node.host;
-    match unless_superseded(call, || rebalance::submit_admin_op(host, &op, name)) {
-        Ok(Outcome::InForce(version)) => call.out().int(version as i64),
-        Ok(Outcome::Pending) => call.out().simple("PENDING"),
-        Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),
+    // The meta group may have stored a revocation that this node does not enforce yet.
+    let is_allowed = |placement: &Placement| {
+        let directory = logins.directory_of(&placement.users);
+        has_right(&client, &directory, args) && (!sets_users || has_right(&client, &directory, SET_USER))
+    };
+    match unless_superseded(call, || rebalance::submit_admin_op_if(host, &op, name, is_allowed)) {
+        Ok(Some(Outcome::InForce(version))) => call.out().int(version as i64),
+        Ok(Some(Outcome::Pending)) => call.out().simple("PENDING"),
+        Ok(Some(Outcome::Refused(why))) => return Err(bad_input(why.to_string())),
+        Ok(None) => return Err(lost_right().into()),
         Err(refusal) => return Err(call.refusal_of_meta_group(META_GROUP, refusal).into()),
     }
     Ok(())

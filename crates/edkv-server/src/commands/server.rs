@@ -141,14 +141,10 @@ fn set_events(call: &mut Call, args: Args) -> Result {
     if call.is_in_exec() {
         return Err(refuse("it waits for the meta group, and nothing can wait inside MULTI"));
     }
-    super::check_loaded(call)?;
     call.caller.describe_for_audit(format_args!("{} {classes}", Settings::KEYSPACE_EVENTS));
-    let (host, main_thread) = (call.node.host, &call.node.main_thread);
-    call.await_host(|verdict, waker| {
-        main_thread.spawn(async move {
-            _ = verdict.set(peer::change_setting(host, Settings::KEYSPACE_EVENTS, classes.into()).await.map(|()| 0));
-            drop(waker);
-        });
+    let host = call.node.host;
+    super::asker::await_change(call, args, async move |asker, basis| {
+        peer::change_setting(host, &asker, basis, Settings::KEYSPACE_EVENTS, classes.into()).await.map(|()| 0)
     })?;
     call.ok()
 }

@@ -58,6 +58,16 @@ impl Logins {
         self.directory.read().clone()
     }
 
+    /// The directory that this node would have with these `users`.
+    pub(crate) fn directory_of(&self, users: &Users) -> Arc<Directory> {
+        let latest = self.directory();
+        if latest.stored == *users {
+            latest
+        } else {
+            Directory::new(latest.own.clone(), users.clone(), Some(&latest)).into()
+        }
+    }
+
     /// The admin passwords that are in the node's files now.
     pub(crate) fn admin_passwords(&self) -> Vec<Password> {
         let latest = self.admin.read();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ed_raft::NodeId;
 use edkv_acl::{BadRule, UsersChange};
 use edkv_cluster::{AdminOp, OrderName};
-use edkv_core::rebalance::{Outcome, UsersOutcome, has_committed_rule, submit_admin_op, submit_users};
+use edkv_core::rebalance::{Outcome, UsersOutcome, has_committed_rule, submit_admin_op_if, submit_users};
 use edkv_secure::Stream;
 use edkv_wire::{ErrorReply, META_GROUP};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ use super::PlacementQuery;
 use super::backup_points::{read, write};
 use super::handshake::{USERS, dial_once};
 use crate::clock;
+use crate::commands::{Asker, Basis};
+use crate::net::users::Directory;
 use crate::state::LocalHost;
 
 /// How long the meta group is given to store a change, and then the shards to commit it.
@@ -39,6 +41,7 @@ enum Ask {
     Store(UsersChange, OrderName),
     /// To answer once the node enforces this version of the users, and its shards have committed any rule.
     Confirm(Wanted),
+    /// To apply the operation, unless it has been [overtaken](edkv_cluster::Placement::has_overtaken).
     Submit(AdminOp, OrderName),
     /// To answer once the node's replicas have been given this version of the placement.
     Follow(u64),
@@ -61,16 +64,26 @@ enum Answer {
     Submitted(Option<Result<u64, String>>),
 }
 
-/// Makes the change that `plan` gives for the node's latest users, and returns it. `plan` also says whether the change
+/// How the try of a change on one [`Basis`] has ended.
+enum Attempt<T> {
+    Stored(T),
+    Refused(String),
+    Overtaken,
+}
+
+/// Makes the change that `plan` gives for the users of `basis`, or of a later one, and returns it. `plan` also says whether the change
 /// is a *removal*, which may take a login or a right away, and succeeds only once every node enforces it.
 pub(crate) async fn change_users(
     host: LocalHost,
-    plan: impl Fn() -> Result<(UsersChange, bool), BadRule>,
+    asker: &Asker,
+    basis: Basis,
+    plan: impl Fn(&Directory) -> Result<(UsersChange, bool), BadRule>,
 ) -> Result<UsersChange, ErrorReply> {
-    let unknown = |why: &str| ErrorReply::Unknown(format!("{why}; send the command again").into());
-    let stored = timeout(TIME_LIMIT, store(host, plan)).await;
-    let (change, is_removal, wanted) =
-        stored.map_err(|_| unknown("the meta group has not confirmed the change, which may still take effect"))??;
+    let (change, is_removal, wanted) = store(host, asker, basis, |basis, name| {
+        let (change, is_removal) = plan(&basis.directory).map_err(|BadRule(why)| ErrorReply::Err(why.into()))?;
+        Ok(store_users(host, change, is_removal, name))
+    })
+    .await?;
     let mut silent = Vec::new();
     match timeout(TIME_LIMIT, confirm(host, wanted, is_removal, &mut silent)).await {
         Ok(()) => Ok(change),
@@ -99,49 +112,79 @@ pub(crate) async fn has_no_node_users(host: LocalHost) -> bool {
 }
 
 /// Sets one of the cluster's settings, and gives every node a chance to take that up.
-pub(crate) async fn change_setting(host: LocalHost, name: &str, value: String) -> Result<(), ErrorReply> {
-    let order = OrderName { id: clock::entropy(), after: host.cluster.placement().version };
-    let ask = Ask::Submit(AdminOp::Set { name: name.into(), value }, order);
-    let submit = async {
-        loop {
-            if let Some(leader) = host.leader_info(META_GROUP).1
-                && let Some(Answer::Submitted(Some(outcome))) = call(host, leader, ask.clone()).await
-            {
-                return outcome.map_err(|why| ErrorReply::Err(why.into()));
-            }
-            sleep(RETRY_PAUSE).await;
-        }
-    };
-    let unknown = "the meta group has not confirmed the change, which may still take effect; send the command again";
-    let version = timeout(TIME_LIMIT, submit).await.map_err(|_| ErrorReply::Unknown(unknown.into()))??;
+pub(crate) async fn change_setting(
+    host: LocalHost,
+    asker: &Asker,
+    basis: Basis,
+    name: &str,
+    value: String,
+) -> Result<(), ErrorReply> {
+    let op = AdminOp::Set { name: name.into(), value };
+    let version = store(host, asker, basis, |_, order| Ok(store_op(host, op.clone(), order))).await?;
     let follow = |node: &edkv_cluster::Node| call(host, NodeId(node.number), Ask::Follow(version));
     JoinSet::from_iter(host.cluster.placement().nodes.iter().map(follow)).join_all().await;
     Ok(())
 }
 
-/// Returns the plan that has become durable.
-async fn store(
+fn unknown(why: &str) -> ErrorReply {
+    ErrorReply::Unknown(format!("{why}; send the command again").into())
+}
+
+/// Makes an `attempt` on each basis that the asker is given, until one is not overtaken.
+async fn store<T, F: Future<Output = Attempt<T>>>(
     host: LocalHost,
-    plan: impl Fn() -> Result<(UsersChange, bool), BadRule>,
-) -> Result<(UsersChange, bool, Wanted), ErrorReply> {
-    let plan = move || plan().map_err(|BadRule(why)| ErrorReply::Err(why.into()));
-    let (mut change, mut is_removal) = plan()?;
-    let name = OrderName { id: clock::entropy(), after: host.cluster.placement().version };
-    loop {
-        if let Some(leader) = host.leader_info(META_GROUP).1
-            && let Some(Answer::Outcome(outcome)) = call(host, leader, Ask::Store(change.clone(), name)).await
-        {
-            match outcome {
-                UsersOutcome::Stored { users_version, rule_version } => {
-                    let rule_version = change.has_durable_user().then_some(rule_version);
-                    return Ok((change, is_removal, Wanted { users_version, rule_version }));
-                }
-                UsersOutcome::Undecided => {}
-                UsersOutcome::Overtaken => (change, is_removal) = plan()?,
-                UsersOutcome::Refused(why) => return Err(ErrorReply::Err(why.into())),
+    asker: &Asker,
+    mut basis: Basis,
+    attempt: impl Fn(&Basis, OrderName) -> Result<F, ErrorReply>,
+) -> Result<T, ErrorReply> {
+    // A recovery may give the number of a basis to other users.
+    let refounding = host.cluster.until_refounded();
+    let attempts = async {
+        loop {
+            match attempt(&basis, OrderName { id: clock::entropy(), after: basis.version })?.await {
+                Attempt::Stored(stored) => return Ok(stored),
+                Attempt::Refused(why) => return Err(ErrorReply::Err(why.into())),
+                Attempt::Overtaken => basis = asker.renew(&basis).await?,
             }
         }
-        sleep(RETRY_PAUSE).await;
+    };
+    tokio::select! {
+        biased;
+        () = refounding => {}
+        () = asker.departure() => {}
+        () = sleep(TIME_LIMIT) => {}
+        outcome = attempts => return outcome,
+    }
+    Err(unknown("the meta group has not confirmed the change, which may still take effect"))
+}
+
+async fn store_users(
+    host: LocalHost,
+    change: UsersChange,
+    is_removal: bool,
+    name: OrderName,
+) -> Attempt<(UsersChange, bool, Wanted)> {
+    loop {
+        match call_leader(host, Ask::Store(change.clone(), name)).await {
+            Some(Answer::Outcome(UsersOutcome::Stored { users_version, rule_version })) => {
+                let rule_version = change.has_durable_user().then_some(rule_version);
+                return Attempt::Stored((change, is_removal, Wanted { users_version, rule_version }));
+            }
+            Some(Answer::Outcome(UsersOutcome::Overtaken)) => return Attempt::Overtaken,
+            Some(Answer::Outcome(UsersOutcome::Refused(why))) => return Attempt::Refused(why),
+            _ => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+/// Gives a version of the placement that has the operation.
+async fn store_op(host: LocalHost, op: AdminOp, name: OrderName) -> Attempt<u64> {
+    loop {
+        match call_leader(host, Ask::Submit(op.clone(), name)).await {
+            Some(Answer::Submitted(Some(outcome))) => return outcome.map_or_else(Attempt::Refused, Attempt::Stored),
+            Some(Answer::Outcome(UsersOutcome::Overtaken)) => return Attempt::Overtaken,
+            _ => sleep(RETRY_PAUSE).await,
+        }
     }
 }
 
@@ -170,6 +213,10 @@ async fn confirm(host: LocalHost, wanted: Wanted, is_removal: bool, silent: &mut
         }
         sleep(10 * RETRY_PAUSE).await;
     }
+}
+
+async fn call_leader(host: LocalHost, ask: Ask) -> Option<Answer> {
+    call(host, host.leader_info(META_GROUP).1?, ask).await
 }
 
 async fn call(host: LocalHost, node: NodeId, ask: Ask) -> Option<Answer> {
@@ -210,11 +257,12 @@ async fn answer(host: LocalHost, ask: Ask) -> Answer {
             .await;
             Answer::Outcome(outcome)
         }
-        Ask::Submit(op, name) => Answer::Submitted(match submit_admin_op(&host, &op, Some(name)) {
-            Ok(Outcome::InForce(version)) => Some(Ok(version)),
-            Ok(Outcome::Refused(why)) => Some(Err(why.to_string())),
-            Ok(Outcome::Pending) | Err(_) => None,
-        }),
+        Ask::Submit(op, name) => match submit_admin_op_if(&host, &op, Some(name), |it| !it.has_overtaken(name)) {
+            Ok(Some(Outcome::InForce(version))) => Answer::Submitted(Some(Ok(version))),
+            Ok(Some(Outcome::Refused(why))) => Answer::Submitted(Some(Err(why.to_string()))),
+            Ok(Some(Outcome::Pending)) | Err(_) => Answer::Submitted(None),
+            Ok(None) => Answer::Outcome(UsersOutcome::Overtaken),
+        },
         Ask::Follow(version) => {
             poll(|| host.cluster.desk.version_in_force() >= version).await;
             Answer::Confirmed(Vec::new())

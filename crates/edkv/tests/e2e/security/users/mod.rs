@@ -5,6 +5,7 @@ mod cluster;
 mod every_command;
 mod guessing;
 mod known_issues;
+mod late_changes;
 mod like_valkey;
 mod odd_arguments;
 mod removals;
