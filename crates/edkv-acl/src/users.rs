@@ -16,12 +16,17 @@ pub const ADMIN: &str = "admin";
 pub const MAX_NAME_BYTES: usize = 64;
 /// The limit on all names and rules together. Each change sends them all to every node.
 const MAX_BYTES: usize = 512 << 10;
+/// Marks a deleted name. No user's name has a space.
+const DELETED: &str = "deleted ";
+/// So many of the latest deleted names are kept.
+const MAX_DELETED: usize = 1000;
 
 /// The users that `ACL SETUSER` has made or changed. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
     /// One more than the placement version in which the users last changed, or 0 if they never did.
     pub version: u64,
+    /// Also has an empty entry under [`DELETED`] and each deleted name, with the deletion's version as `on_since`.
     by_name: Arc<BTreeMap<String, Entry>>,
 }
 
@@ -56,12 +61,29 @@ impl UsersChange {
 impl Users {
     /// The entry of this name.
     pub fn get(&self, name: &str) -> Option<&Entry> {
-        self.by_name.get(name)
+        self.by_name.get(name).filter(|_| !name.starts_with(DELETED))
+    }
+
+    /// Whether a user of this name is [known](Self::noting_deletions) to have been deleted.
+    pub fn has_deleted(&self, name: &str) -> bool {
+        self.by_name.contains_key(&format!("{DELETED}{name}"))
+    }
+
+    /// These users, with a note of each name that only the `earlier` ones have. A node may still have such a user.
+    pub fn noting_deletions(mut self, earlier: &Self) -> Self {
+        let deleted = Vec::from_iter(earlier.iter().map(|(name, _)| name).filter(|name| self.get(name).is_none()));
+        let (by_name, note) = (Arc::make_mut(&mut self.by_name), Entry { on_since: self.version, ..Entry::default() });
+        by_name.extend(deleted.iter().map(|name| (format!("{DELETED}{name}"), note.clone())));
+        let notes = by_name.iter().filter(|(name, _)| name.starts_with(DELETED));
+        let mut notes = Vec::from_iter(notes.map(|(name, note)| (note.on_since, name.clone())));
+        notes.sort_unstable();
+        notes.iter().rev().skip(MAX_DELETED).for_each(|(_, name)| _ = by_name.remove(name));
+        self
     }
 
     /// Every entry, in the order of the names.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Entry)> {
-        self.by_name.iter().map(|(name, entry)| (name.as_str(), entry))
+        self.by_name.iter().map(|(name, entry)| (name.as_str(), entry)).filter(|(name, _)| !name.starts_with(DELETED))
     }
 
     /// The names of the durable users, with spaces between them.

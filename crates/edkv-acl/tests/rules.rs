@@ -88,6 +88,17 @@ fn a_user_that_was_off_or_deleted_is_not_the_same_user() {
 }
 
 #[test]
+fn the_latest_deleted_names_are_kept_and_are_no_users() {
+    let mut users = Users::default();
+    for name in (0..=1000).map(|number| format!("u{number}")) {
+        let earlier = changed(&users, &name, Some("on")).unwrap();
+        users = changed(&earlier, &name, None).unwrap().noting_deletions(&earlier);
+    }
+    assert_eq!(["u0", "u1", "u1000", "other"].map(|name| users.has_deleted(name)), [false, true, true, false]);
+    assert!(users.iter().next().is_none() && users.get("deleted u1").is_none());
+}
+
+#[test]
 fn limits_refuse_growth_but_never_a_revocation() {
     assert!(User::default().with(&[format!("~{}", "a".repeat(1 << 16))], &AnyCommand).is_err());
     assert!(User::default().with(&["()"; 65], &AnyCommand).is_err());

@@ -170,7 +170,7 @@ impl Placement {
         {
             self.durable_keys_version = users.version;
         }
-        self.users = users;
+        self.users = if self.cluster_version >= Version::FOURTH { users.noting_deletions(&self.users) } else { users };
         Ok(())
     }
 

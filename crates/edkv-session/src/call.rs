@@ -103,7 +103,7 @@ impl<N: Node> Call<'_, N> {
     /// Call after a login, so that the next command of the pipeline has the new user's permissions.
     pub fn take_up_permissions(&mut self) {
         *self.user = ActingUser::of(self.caller.permissions());
-        if !self.pushes.subscriptions.are_allowed::<N>(&self.user.grant) {
+        if !self.pushes.are_allowed::<N>(&self.user.grant) {
             self.close_after_reply();
         }
     }

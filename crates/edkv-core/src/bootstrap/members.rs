@@ -83,6 +83,13 @@ pub fn is_in_touch(placement: &Placement, me: &str, answers: &[Answer]) -> bool 
     heard >= ENOUGH_ANSWERS || 2 * (heard + 1) > count_other_established(placement, me) + 1
 }
 
+/// Whether node `me` and the members that replied are as many as a shard's quorum, and at least two if the cluster has
+/// two. A removal that has succeeded is on every node's disk, so only as many old disks could hide it.
+pub fn has_heard_a_quorum(placement: &Placement, me: &str, answers: &[Answer]) -> bool {
+    let needed = (placement.copies() / 2).max(1).min(count_other_established(placement, me));
+    count_members(placement, me, answers) >= needed
+}
+
 /// How many of the `named` nodes must list a node for an empty node to believe it.
 pub fn needed_of(named: &BTreeSet<String>) -> usize {
     (named.len() / 2 + 1).min(ENOUGH_ANSWERS)

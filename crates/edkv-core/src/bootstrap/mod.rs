@@ -37,7 +37,9 @@ pub use self::files::{
     damaged_files, load_hint, load_hint_despite_bad_sector, load_placement, placement_files, save_hint, save_placement,
 };
 pub use self::init::{Init, Outcome, Step};
-pub use self::members::{Admission, Answer, ENOUGH_ANSWERS, Shortfall, admit, is_in_touch, later_placement, needed_of};
+pub use self::members::{
+    Admission, Answer, ENOUGH_ANSWERS, Shortfall, admit, has_heard_a_quorum, is_in_touch, later_placement, needed_of,
+};
 pub use self::migration::{open_migrated, stored_group};
 pub use self::newcomer::{Handling, Newcomer};
 pub use self::resharder::{KeyStream, Resharder};

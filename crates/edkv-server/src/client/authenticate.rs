@@ -41,7 +41,11 @@ pub(crate) async fn authenticate(
         match parser.parse(input.unread()) {
             Ok(Some(request)) => {
                 let args = Vec::from_iter(request.args.iter());
-                match login.await_turn(security, &args).await.and_then(|()| login.attempt(security, &args)) {
+                let turn = login.await_turn(security, &args).await;
+                if turn.is_ok() && login.await_trust(security, &args).await {
+                    return Ok((stream, false));
+                }
+                match turn.and_then(|()| login.attempt(security, &args)) {
                     Ok(()) => return Ok((stream, login.is_operator())),
                     Err(error) if !request.args.is_empty() => refusal.error(error),
                     Err(_) => {}
@@ -53,8 +57,12 @@ pub(crate) async fn authenticate(
                 0 => break,
                 _ => continue,
             },
+            Err(_) if login.await_trust(security, &[]).await => return Ok((stream, false)),
             Err(error) => {
-                refusal.error(format_args!("NOAUTH Authentication required; until then, {error}"));
+                match login.attempt(security, &[]) {
+                    Err(doubt) if login.has_failed => refusal.error(doubt),
+                    _ => refusal.error(format_args!("NOAUTH Authentication required; until then, {error}")),
+                }
                 requests = MAX_REQUESTS;
             }
         }

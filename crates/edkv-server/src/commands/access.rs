@@ -15,11 +15,14 @@ use tokio::time::{Instant, sleep_until};
 use super::client::set_name;
 use super::{Call, Caller, Command, Context, acl};
 use crate::net::security::Security;
+use crate::net::trust::Trust;
 use crate::net::users::{Directory, Rights, Shown};
 use crate::observe::audit::{self, Topic, Who};
 use crate::observe::denials::{self, Denied};
 
 const DEFAULT_USER: &[u8] = edkv_acl::DEFAULT.as_bytes();
+
+const IN_DOUBT: &str = "LOADING this node has started, and takes only the admin until other nodes confirm its users";
 
 /// The parsed arguments of `AUTH` or `HELLO`.
 #[derive(Default)]
@@ -108,8 +111,9 @@ enum Turn {
 impl Login {
     /// For a client that has given no password yet.
     pub(crate) fn new(security: &Security, who: Who) -> Self {
-        let directory = security.logins.directory();
-        let grant = directory.guest().cloned().unwrap_or_else(|| Grant::nobody().into());
+        let (trust, directory) = (security.logins.trust.get(), security.logins.directory());
+        let guest = directory.guest().filter(|guest| trust.admits(&directory, Some(guest)));
+        let grant = guest.cloned().unwrap_or_else(|| Grant::nobody().into());
         Self {
             who,
             rights: directory.rights(grant.name()),
@@ -153,6 +157,24 @@ impl Login {
         Ok(())
     }
 
+    /// Holds a request for a while, if the node [doubts its users](crate::net::trust) too much to answer it. The request
+    /// must have had [its turn](Self::await_turn). Returns whether the client has become a guest, who needs no password.
+    pub(crate) async fn await_trust(&self, security: &Security, args: Args<'_>) -> bool {
+        let (logins, login) = (&security.logins, HelloArgs::parse(args).ok().and_then(|hello| hello.login));
+        let is_enough = |trust: &Trust| {
+            let directory = logins.directory();
+            match login {
+                _ if *trust == Trust::Sure => true,
+                Some((user, password)) => {
+                    trust.admits(&directory, directory.log_in(split_user(&directory, user).0, password).as_deref())
+                }
+                None => directory.guest().is_none_or(|guest| trust.admits(&directory, Some(guest))),
+            }
+        };
+        logins.trust.hold_until(is_enough).await;
+        login.is_none() && Self::new(security, self.who).grant.is_logged_in()
+    }
+
     pub(crate) fn is_operator(&self) -> bool {
         is_operator(self.rights, &self.grant)
     }
@@ -162,16 +184,24 @@ impl Login {
     /// Every password check goes through here. After one wrong password no other is checked, even within the same
     /// pipeline or transaction.
     pub(crate) fn attempt(&mut self, security: &Security, args: Args) -> Result<(), ErrorReply> {
-        let (login, directory) =
-            (HelloArgs::parse(args)?.login.filter(|_| !self.has_failed), security.logins.directory());
-        let (user, password) = login.ok_or(refusal("NOAUTH Authentication required."))?;
+        let (trust, directory) = (security.logins.trust.get(), security.logins.directory());
+        let Some((user, password)) = HelloArgs::parse(args)?.login.filter(|_| !self.has_failed) else {
+            let is_in_doubt = directory.guest().is_some_and(|guest| !trust.admits(&directory, Some(guest)));
+            self.has_failed |= is_in_doubt;
+            return Err(refusal(if is_in_doubt { IN_DOUBT } else { "NOAUTH Authentication required." }));
+        };
         let (user, _) = split_user(&directory, user);
         let hash = PasswordHash::of(password);
         self.turn = Turn::Untaken;
-        let Some(grant) = directory.log_in(user, password) else {
+        let grant = directory.log_in(user, password);
+        let (is_wrong, is_in_doubt) = (grant.is_none(), !trust.admits(&directory, grant.as_deref()));
+        let Some(grant) = grant.filter(|_| !is_in_doubt) else {
             self.has_failed = true;
-            if let Some(grant) = directory.grant(user) {
+            if let Some(grant) = directory.grant(user).filter(|_| is_wrong) {
                 security.logins.guesses.note_wrong(self.who.address, grant.name(), hash, Instant::now());
+            }
+            if is_in_doubt {
+                return Err(refusal(IN_DOUBT));
             }
             let user = directory.grant(user).map_or("unknown", |grant| grant.name());
             audit::record(Topic::FailedLogin, self.who.named(user), "wrong password");

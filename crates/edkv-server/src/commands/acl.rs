@@ -1,11 +1,13 @@
 //! `ACL`: showing and changing the cluster's users, and keeping this node's connections to the latest rules.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use edkv_acl::{
     ADMIN, AnyCommand, BadRule, CATEGORIES, DEFAULT, PasswordHash, Selector, User, UsersChange, check_name,
 };
+use edkv_cluster::Placement;
 use edkv_session::{Args, Denial, Flags, Grant, Node, Result, Stop, bad_input, quoted};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Writer;
@@ -14,6 +16,7 @@ use parking_lot::Mutex;
 use super::asker::{Asker, Basis, await_change};
 use super::{Call, Command, Context};
 use crate::net::passwords::Logins;
+use crate::net::trust::Trust;
 use crate::net::users::{Directory, Rights};
 use crate::observe::clients::Client;
 use crate::observe::denials::{self, Denied};
@@ -48,8 +51,12 @@ pub(super) fn rows() -> Vec<Command> {
 pub(crate) async fn follow_users(context: &'static Context) {
     let (cluster, logins) = (context.host.cluster, &context.security.logins);
     let (mut placements, mut enforced) = (cluster.placements(), logins.directory());
+    // A node that is loading its data takes no placement, and yet has clients.
+    let (mut hearing, mut has_heard, mut told) = (pin!(peer::hear_of_users(cluster, logins)), false, None);
     loop {
-        let users = placements.borrow_and_update().users.clone();
+        let own = placements.borrow_and_update().clone();
+        told = told.filter(|it: &Placement| it.cluster_id == own.cluster_id && it.version > own.version);
+        let users = told.as_ref().unwrap_or(&own).users.clone();
         if users != logins.directory().stored {
             logins.set_users(&users);
         }
@@ -58,7 +65,14 @@ pub(crate) async fn follow_users(context: &'static Context) {
             context.metrics.clients.all().iter().for_each(|client| bring_up_to_date(context, client));
         }
         cluster.enforced_users.store(users.version, SeqCst);
-        tokio::select! { _ = placements.changed() => {}, () = logins.reloaded.notified() => {} }
+        if has_heard {
+            logins.trust.set(Trust::Sure);
+        }
+        tokio::select! {
+            later = &mut hearing, if !has_heard => (has_heard, told) = (true, later),
+            _ = placements.changed() => {}
+            () = logins.reloaded.notified() => {}
+        }
     }
 }
 
@@ -103,9 +117,13 @@ fn set_user(call: &mut Call, args: Args) -> Result {
         are_reset: rules.iter().any(is_reset),
         removed: rules.iter().filter_map(removed).collect(),
     });
+    let version = call.node.host.cluster.placement().cluster_version;
     change_users(call, args, files, move |directory, elsewhere| {
         let entry = directory.entry_after(&own_name, &rules, elsewhere, Context::table())?;
-        Ok(Plan { entries: vec![(own_name.clone(), Some(entry))], is_removal: directory.is_removal(&own_name, &rules) })
+        Ok(Plan {
+            entries: vec![(own_name.clone(), Some(entry))],
+            is_removal: directory.is_removal(&own_name, &rules, version),
+        })
     })?;
     let mut rules = call.node.security.logins.directory().grant(name).map_or(Vec::new(), |it| it.user().rules());
     rules.retain(|rule| !rule.starts_with('#'));

@@ -34,10 +34,11 @@ pub(crate) struct Basis {
     taken_at: Instant,
 }
 
+#[derive(Clone)]
 pub(crate) struct Asker {
     context: &'static Context,
     client: Arc<Client>,
-    request: Vec<Vec<u8>>,
+    request: Arc<[Vec<u8>]>,
     probes: mpsc::Sender<Probe>,
 }
 
@@ -59,20 +60,22 @@ where
 {
     super::check_loaded(call)?;
     let (context, client, mut opened) = (call.caller.context, call.caller.client.clone(), None);
+    // In a pipeline of changes, the client may have given up long before this one began.
+    let may_have_left = call.caller.first_change_at.get_or_insert_with(Instant::now).elapsed() >= BRIEF_HOLD;
     let outcome = call.await_host(|verdict, waker| {
         let (probes, receiver) = mpsc::channel(2);
         opened = Some(receiver);
         let asker = Asker { context, client, request: args.iter().map(|arg| arg.to_vec()).collect(), probes };
         let basis = Basis::latest(context);
-        let (right, change) = (asker.check_right(&basis), change(asker, basis));
+        let (right, change) = (asker.check_right(&basis), change(asker.clone(), basis));
         context.main_thread.spawn(async move {
-            _ = verdict.set(
-                async {
-                    right?;
-                    change.await
+            _ = verdict.set(match right {
+                Ok(()) if may_have_left && !asker.is_waiting().await => {
+                    Err(ErrorReply::Err("the client has hung up, so this command has changed nothing".into()))
                 }
-                .await,
-            );
+                Ok(()) => change.await,
+                Err(lost) => Err(lost),
+            });
             drop(waker);
         });
     });

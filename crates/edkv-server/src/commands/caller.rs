@@ -12,6 +12,7 @@ use edkv_session::{Attempt, Audited, Denial, Observed, Permissions, Right};
 use edkv_store::Lookups;
 use edkv_wire::ErrorReply;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::asker::Probe;
 use super::backup::Backup;
@@ -54,6 +55,8 @@ pub(crate) struct Caller {
     pub(super) monitor: Option<Arc<Monitor>>,
     /// `Some` while the running command [changes the placement](super::asker).
     pub(crate) probes: Option<mpsc::Receiver<Probe>>,
+    /// When the connection first did so.
+    pub(super) first_change_at: Option<Instant>,
 }
 
 impl Caller {
@@ -78,6 +81,7 @@ impl Caller {
             listed_at: None,
             monitor: None,
             probes: None,
+            first_change_at: None,
         }
     }
 
@@ -270,7 +274,8 @@ impl edkv_session::Caller for Caller {
 
     #[inline]
     fn end_attempt(&mut self, input: &[u8], offset: usize, now: Now, attempt: Attempt) {
-        let log = Logger { slowlog: &self.context.metrics.slowlog, client: &self.client };
+        let log =
+            Logger { slowlog: &self.context.metrics.slowlog, cluster: self.context.host.cluster, client: &self.client };
         self.counting.end_attempt(log, (input, offset), now, attempt);
     }
 

@@ -31,6 +31,7 @@ use crate::observe::metrics::Metrics;
 use crate::observe::samples::Sample;
 use crate::observe::slowlog::{DEFAULT_THRESHOLD_MICROS, SlowLog};
 use crate::observe::traffic::ThreadCounts;
+use crate::state::Cluster;
 
 /// The errors by which a command is turned away before it runs. Redis counts these as `rejected_calls`.
 const REJECTIONS: [&str; 6] = ["MOVED", "TRYAGAIN", "CLUSTERDOWN", "CROSSSLOT", "NOPERM", "OOM"];
@@ -243,7 +244,9 @@ impl Counting {
         }
         let ended = clock::boot_time();
         let parts = self.stopwatch.stop(tried, ended);
-        match kept_behind.and_then(|behind| Some((behind, slowlog::entry(log.client, input, now, ended, parts)?))) {
+        match kept_behind
+            .and_then(|behind| Some((behind, slowlog::entry(log.cluster, log.client, input, now, ended, parts)?)))
+        {
             Some((behind, entry)) => self.withheld.keep(behind, entry),
             None => log.log_if_slow(input, now, ended, parts),
         }
@@ -269,6 +272,7 @@ impl Counting {
 #[derive(Clone, Copy)]
 pub(super) struct Logger<'a> {
     pub(super) slowlog: &'a SlowLog,
+    pub(super) cluster: &'a Cluster,
     pub(super) client: &'a Client,
 }
 
@@ -277,7 +281,7 @@ impl Logger<'_> {
     #[cold]
     fn log_if_slow(self, input: &[u8], now: Now, ended: Time, parts: Parts) {
         if self.slowlog.admits(&parts, false, ended)
-            && let Some(entry) = slowlog::entry(self.client, input, now, ended, parts)
+            && let Some(entry) = slowlog::entry(self.cluster, self.client, input, now, ended, parts)
         {
             self.slowlog.add(entry);
         }
@@ -311,7 +315,12 @@ pub(crate) fn count_run(session: &mut Session, consumed: &[u8], took: Duration, 
         {
             let (queued_micros, running_micros) = ((latency / 1000).saturating_sub(micros(took)), micros(took));
             let parts = Parts { queued_micros, running_micros, ..Parts::default() };
-            Logger { slowlog, client: &caller.client }.log_if_slow(&consumed[offset..], now, ended, parts);
+            Logger { slowlog, cluster: caller.context.host.cluster, client: &caller.client }.log_if_slow(
+                &consumed[offset..],
+                now,
+                ended,
+                parts,
+            );
         }
         publish_run(caller, now.time, consumed.len(), (took, latency), is_in_multi);
     }

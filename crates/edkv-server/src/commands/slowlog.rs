@@ -7,14 +7,18 @@ use edkv_core::replica::Now;
 use edkv_session::{
     Args, Caller as _, Flags, Node, Result, Right, Subject, bad_input, number, wrong_arity_of_subcommand,
 };
+use edkv_store::{Work, matches_glob};
 use edkv_wire::resp::{Limits, RequestParser};
 use edkv_wire::slow::{Parts, SlowRequest};
 
 use super::{Call, Command, Context};
 use crate::observe::clients::Client;
 use crate::observe::slowlog::{Entry, MAX_ENTRIES, abridge};
+use crate::state::Cluster;
 
 const DEFAULT_COUNT: usize = 10;
+/// Keys that take more than this to match against `durable_keys` count as durable.
+const MATCHING_WORK: Work = Work::new(64 << 10);
 
 pub(super) fn rows() -> Vec<Command> {
     let subcommands = [
@@ -26,26 +30,53 @@ pub(super) fn rows() -> Vec<Command> {
 }
 
 /// A request as others may see it. Only a command on keys keeps its arguments, since any other argument might be a password.
+/// A write to a durable key does not, since it may yet be lost.
 pub(super) fn without_secrets<'a>(
-    flags: Flags,
-    args: impl Iterator<Item = &'a [u8]>,
-) -> impl Iterator<Item = &'a [u8]> {
-    args.enumerate().map(move |(place, arg)| if place == 0 || flags.has(Flags::DATA) { arg } else { b"(redacted)" })
+    cluster: &Cluster,
+    client: &Client,
+    command: &Command,
+    args: Args<'a>,
+) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    let is_shown = command.has(Flags::DATA) && !may_write_durable_key(cluster, client, command, args);
+    args.iter().enumerate().map(move |(place, &arg)| if place == 0 || is_shown { arg } else { b"(redacted)" })
+}
+
+/// A script may write keys that it has not declared.
+fn may_write_durable_key(cluster: &Cluster, client: &Client, command: &Command, args: Args) -> bool {
+    let is_script = matches!(command.name, "eval" | "evalsha");
+    if !is_script && !command.has(Flags::WRITE) {
+        return false;
+    }
+    let (placement, mut work) = (cluster.placement(), MATCHING_WORK);
+    let keys = if command.fits(args) { command.keys_among(args) } else { Vec::new() };
+    let may_match = |pattern: &str| {
+        is_script || keys.iter().any(|key| matches_glob(pattern.as_bytes(), key, &mut work) != Ok(false))
+    };
+    client.permissions.grant().user().is_durable
+        || placement.settings.durable_keys.as_str().split_whitespace().any(may_match)
 }
 
 /// The entry for the request at the start of `input`, unless its command is unknown: that name might be a password.
 #[cold]
-pub(super) fn entry(client: &Client, input: &[u8], now: Now, at: Time, parts: Parts) -> Option<Entry> {
+pub(super) fn entry(
+    cluster: &Cluster,
+    client: &Client,
+    input: &[u8],
+    now: Now,
+    at: Time,
+    parts: Parts,
+) -> Option<Entry> {
     let mut parser = RequestParser::new(Limits::default());
     let request = parser.parse(input).ok()??;
     let command = Context::table().named(request.args.get(0)?)?;
+    let args = Vec::from_iter(request.args.iter());
     Some(Entry {
-        subject: Subject::of(command, &Vec::from_iter(request.args.iter())),
+        subject: Subject::of(command, &args),
         unix_seconds: now.unix_ms / 1000,
         at,
         parts,
         is_sync: is_sync(command.name),
-        args: abridge(without_secrets(command.flags, request.args.iter()), request.args.len()),
+        args: abridge(without_secrets(cluster, client, command, &args), args.len()),
         address: client.address,
         client_name: client.labels.lock().name.clone(),
     })

@@ -44,6 +44,7 @@ use crate::commands::{Context, Surveys, follow_users};
 use crate::memory::{Memory, monitor_for_ever};
 use crate::net::descriptors;
 use crate::net::security::reload_for_ever;
+use crate::net::trust::Trust;
 use crate::observe::audit;
 use crate::observe::clients::Clients;
 use crate::observe::metrics::Metrics;
@@ -249,6 +250,7 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
         main_thread: tokio::runtime::Handle::current(),
     });
     context.security.logins.set_users(&cluster.placement().users);
+    context.security.logins.trust.set(Trust::Asking);
     tokio::spawn(follow_users(context));
     let storage = Storage { cluster, replicas, workers, log, disk, metrics, loads };
     Ok(Parts { context, loops, replication: (replication, control_receiver), storage })

@@ -10,4 +10,5 @@ pub(crate) mod passwords;
 pub(crate) mod security;
 pub(crate) mod silence;
 pub(crate) mod tcp_window;
+pub(crate) mod trust;
 pub(crate) mod users;

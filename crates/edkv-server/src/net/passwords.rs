@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 use super::guesses::Guesses;
+use super::trust::SharedTrust;
 use super::users::{Directory, OwnPasswords};
 
 /// How often the files of certificates and passwords are read. Polling needs no signal from whatever renews them.
@@ -40,6 +41,7 @@ pub struct Logins {
     /// Notified when the files have given other passwords.
     pub(crate) reloaded: Arc<Notify>,
     pub(crate) guesses: Arc<Guesses>,
+    pub(crate) trust: SharedTrust,
 }
 
 impl Logins {

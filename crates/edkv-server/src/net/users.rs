@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use edkv_acl::{ADMIN, BadRule, Catalog, DEFAULT, Entry, PasswordHash, User, Users, check_name};
 use edkv_session::Grant;
+use edkv_wire::Version;
 
 /// The limits that a node's files put on a built-in user, whatever its rules say. Other users have both rights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +86,16 @@ impl Directory {
         }
     }
 
+    /// Whether the node has no password, and has never had a user.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.own == OwnPasswords::default() && self.stored.version == 0
+    }
+
+    /// Whether `name` is the built-in user that has the admin commands.
+    pub(crate) fn is_administrator(&self, name: &str) -> bool {
+        [DEFAULT, ADMIN].contains(&name) && self.rights(name).admin
+    }
+
     /// The user of a client that has given no password, if it may connect.
     pub(crate) fn guest(&self) -> Option<&Arc<Grant>> {
         self.grant(DEFAULT).filter(|grant| grant.user().is_on && grant.user().is_open)
@@ -95,7 +106,7 @@ impl Directory {
     /// A node that has never had a password or a user accepts any, so that clients can be given theirs first. Such a
     /// login is [checked](Self::latest) once there is a user of its name.
     pub(crate) fn log_in(&self, name: &[u8], password: &[u8]) -> Option<Arc<Grant>> {
-        if self.own == OwnPasswords::default() && self.stored.version == 0 {
+        if self.is_blank() {
             let (guest, claimed) = (self.guest()?, check_name(name).ok().filter(|&name| name != DEFAULT));
             return Some(
                 claimed.map_or(guest.clone(), |name| guest.claimed_by(name, PasswordHash::of(password)).into()),
@@ -154,10 +165,13 @@ impl Directory {
     }
 
     /// Whether `rules` may take a login or a right from the user `name`. The answer stays true once the rules have been
-    /// applied, since a command that is sent again must wait for the same nodes. A new user has nothing to lose, but
-    /// `off` may be meant for a deleted one that some node still has.
-    pub(crate) fn is_removal(&self, name: &str, rules: &[Vec<u8>]) -> bool {
+    /// applied, since a command that is sent again must wait for the same nodes. A new user has nothing to lose,
+    /// unless it replaces a deleted one that some node still has. `off` is taken to be meant for such a one.
+    pub(crate) fn is_removal(&self, name: &str, rules: &[Vec<u8>], cluster_version: Version) -> bool {
         let is_new = self.stored.get(name).is_none() && ![DEFAULT, ADMIN].contains(&name);
+        if is_new && self.may_have_deleted(name, cluster_version) {
+            return true;
+        }
         let has = |word: &str| rules.iter().any(|rule| rule.eq_ignore_ascii_case(word.as_bytes()));
         if is_new && !has("off") {
             return false;
@@ -173,6 +187,11 @@ impl Directory {
             (b"on" | b"nopass" | b"allkeys" | b"allchannels" | b"allcommands" | b"durable" | b"nodurable", _) => false,
             _ => true,
         })
+    }
+
+    /// Earlier cluster versions keep no deleted names.
+    fn may_have_deleted(&self, name: &str, cluster_version: Version) -> bool {
+        if cluster_version >= Version::FOURTH { self.stored.has_deleted(name) } else { self.stored.version > 0 }
     }
 
     fn own_passwords(&self, name: &str) -> &[PasswordHash] {

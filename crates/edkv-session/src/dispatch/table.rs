@@ -231,6 +231,11 @@ impl<N: Node> Command<N> {
         self.flags.has(flag)
     }
 
+    /// The keys of a request that fits the command's arity. `SPUBLISH` is routed by its channel, which is no key.
+    pub fn keys_among<'a>(&self, args: Args<'a>) -> Vec<&'a [u8]> {
+        if self.family == Some("pubsub") { Vec::new() } else { self.keys.among(args) }
+    }
+
     /// The command's ACL categories, without their `@`.
     pub(crate) fn categories(&self) -> impl Iterator<Item = &'static str> {
         self.demands.categories.iter().copied()

@@ -19,7 +19,7 @@ use self::silence::Silence;
 use self::subscribing::Subscriptions;
 use self::tracking::Caching;
 use crate::commands::Progress;
-use crate::{Call, Caller, KeyAccess, Node, Result, Stop, bad_input};
+use crate::{Args, Call, Caller, Grant, KeyAccess, Node, Result, Stop, bad_input};
 
 /// A connection that has this much unsent output when a push comes is closed, as in Redis.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
@@ -68,6 +68,13 @@ impl Pushes {
         let boxed =
             self.caching.as_deref().map_or(0, Caching::memory) + self.deferred.as_deref().map_or(0, Writer::memory);
         self.subscriptions.memory() + self.outbox.memory() + boxed
+    }
+
+    /// Whether a user with `grant` could have asked for all that the connection is sent.
+    pub(crate) fn are_allowed<N: Node>(&self, grant: &Grant) -> bool {
+        let request: Args = &[b"client", b"tracking", b"on"];
+        let may_track = || N::table().named(request[0]).is_some_and(|row| grant.check(row, request).is_ok());
+        self.subscriptions.are_allowed::<N>(grant) && (self.caching.is_none() || may_track())
     }
 
     /// See [`Subscriptions::thin_out`].

@@ -207,13 +207,11 @@ impl Run<'_> {
 fn report<N: Node>(call: &mut Call<N>, args: Args, request_bytes: usize, start: End) {
     call.streak.end();
     let Some(command) = call.command.filter(|_| !args.is_empty()) else { return };
-    // `SPUBLISH` is routed by its channel, which is no key.
-    let has_channels = command.family == Some("pubsub");
     let observed = Observed {
         name: command.name,
         flags: command.flags,
         args,
-        keys: &if has_channels { Vec::new() } else { command.keys.among(args) },
+        keys: &command.keys_among(args),
         is_on_replica: call.is_on_replica(),
         request_bytes,
         reply_bytes: call.replies.bytes_since(start),

@@ -184,7 +184,10 @@ fn the_slow_log_has_a_durable_write_and_the_put_and_the_sync_behind_it() -> Resu
     (0..3).try_for_each(|_| writer.receive().map(drop))?;
     let log = slowlog(&mut watcher)?;
     let slow = Vec::from_iter(log.iter().filter(|(micros, _)| *micros >= 300_000).map(|it| &it.1));
-    assert!(["LPOP trips", "SET driver here"].iter().all(|request| slow.iter().any(|it| it == request)), "{log:?}");
+    assert!(
+        ["LPOP (redacted)", "SET (redacted) (redacted)"].iter().all(|request| slow.iter().any(|it| it == request)),
+        "{log:?}"
+    );
     assert!(slow.iter().any(|it| it.starts_with("ED.SYNC")), "{log:?}");
     Ok(())
 }

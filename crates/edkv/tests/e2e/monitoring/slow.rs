@@ -59,6 +59,7 @@ fn a_durable_write_and_the_put_and_the_sync_behind_it_wait_for_durability() -> R
     for command in ["LPOP", "SET", "ED.SYNC"] {
         assert!(log.iter().any(|it| it.request[0] == command && it.parts.durability_micros >= STALL_MICROS), "{log:?}");
     }
+    assert!(log.iter().any(|it| it.request == ["LPOP", "(redacted)"]), "the durable write is shown: {log:?}");
     let printed = String::from_utf8(cluster.tool(&["slow", "--count", "999"])?.output()?.stdout)?;
     assert!(printed.contains(&format!("SET {shown} 7")) && !printed.contains('\x1b'), "{printed}");
 

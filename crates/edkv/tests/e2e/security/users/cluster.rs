@@ -79,7 +79,12 @@ fn status_names_a_node_that_has_not_heard_of_a_revocation() -> Result<()> {
     let mut eve = log_in(c0, "eve")?;
     cluster.change_network(|network| network.isolate(&["c0"]));
     delete_eve_without(&mut admin, "c0")?;
-    change(&mut admin, "SETUSER eve on >another +@all ~*")?;
+    // The new user replaces one that c0 still has.
+    wait_until("the new user to be stored", || {
+        let reply = say(&mut admin, "ACL SETUSER eve on >another +@all ~*")?;
+        assert!(reply.starts_with("UNKNOWN"), "{reply}");
+        Ok(reply.contains("still hold on c0;"))
+    })?;
     let status = || anyhow::Ok(String::from_utf8(cluster.tool(&["status", "--json"])?.output()?.stdout)?);
     wait_until("the warning", || Ok(status()?.contains("is not known to have reached c0,")))?;
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use edkv_lab::{Cluster, Connection, Node, Options};
@@ -86,7 +87,7 @@ fn a_held_change_fails_once_its_user_is_deleted() -> Result<()> {
 #[test]
 fn a_grant_whose_client_has_left_does_not_undo_a_later_removal() -> Result<()> {
     let (cluster, eve) = with_held("ACL SETUSER app on >pw +@all")?;
-    drop(eve);
+    eve.hang_up()?;
     // This finds no user to delete, so the grant cannot tell by the user that it is outdated.
     overtake(&cluster, "ACL DELUSER app")?;
     await_changes(cluster.node("c0"), false)?;
@@ -97,11 +98,27 @@ fn a_grant_whose_client_has_left_does_not_undo_a_later_removal() -> Result<()> {
 #[test]
 fn a_setting_whose_client_has_left_does_not_undo_a_later_one() -> Result<()> {
     let (cluster, eve) = with_held("CONFIG SET notify-keyspace-events Kg")?;
-    drop(eve);
+    eve.hang_up()?;
     overtake(&cluster, "CONFIG SET notify-keyspace-events Eg")?;
     await_changes(cluster.node("c0"), false)?;
     let events = say(&mut cluster.node("a0").connect()?, "CONFIG GET notify-keyspace-events")?;
     assert_eq!(events, "[notify-keyspace-events gE]");
+    Ok(())
+}
+
+#[test]
+fn a_pipeline_whose_client_has_hung_up_does_not_undo_a_later_removal() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let (mut admin, mut tool) = (cluster.node("a0").connect()?, cluster.node("c0").connect()?);
+    // With no reply to send, the node finds no broken connection.
+    tool.send_raw(format!("CLIENT REPLY OFF\r\n{}", "ACL SETUSER app on >pw\r\n".repeat(500)).as_bytes())?;
+    wait_until("the user", || Ok(cluster.node("a0").placement()?.users.get("app").is_some()))?;
+    // A node goes on with the commands of a client that hangs up sooner.
+    thread::sleep(Duration::from_millis(200));
+    tool.hang_up()?;
+    change(&mut admin, "DELUSER app")?;
+    await_changes(cluster.node("c0"), false)?;
+    assert_eq!(cluster.node("a0").placement()?.users.get("app"), None);
     Ok(())
 }
 

@@ -9,6 +9,7 @@ mod late_changes;
 mod like_valkey;
 mod odd_arguments;
 mod removals;
+mod starts;
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Connection, Node, Options};
@@ -171,6 +172,16 @@ fn channel_patterns_bind_publishers_and_end_subscriptions() -> Result<()> {
 }
 
 #[test]
+fn tracking_ends_with_the_right_to_it() -> Result<()> {
+    let (_cluster, mut admin, mut eve) = with_eve("+@all ~*")?;
+    expect(&mut eve, "HELLO 3; CLIENT TRACKING ON BCAST", "OK");
+    change(&mut admin, "SETUSER eve -client|tracking")?;
+    expect(&mut admin, "SET fare 1", "OK");
+    expect(&mut eve, "PING", "closed");
+    Ok(())
+}
+
+#[test]
 fn a_bad_rule_changes_nothing_and_no_password_is_kept_or_shown() -> Result<()> {
     let (cluster, mut admin, mut eve) = with_eve(">sesame +@all -@admin ~own")?;
     let before = say(&mut admin, "ACL LIST")?;
@@ -232,8 +243,8 @@ fn no_fast_command_changes_or_copies_the_cluster() -> Result<()> {
 
 #[test]
 fn a_login_ends_what_the_new_user_could_not_have_begun() -> Result<()> {
-    let (cluster, ..) = with_eve("+@all -monitor -subscribe ~* &*")?;
-    for command in ["MONITOR", "SUBSCRIBE a"] {
+    let (cluster, ..) = with_eve("+@all -monitor -subscribe -client ~* &*")?;
+    for command in ["MONITOR", "SUBSCRIBE a", "CLIENT TRACKING ON"] {
         let mut connection = cluster.node("a0").connect()?;
         connection.send_raw(format!("HELLO 3\r\n{command}\r\nAUTH eve pw\r\nECHO open\r\n").as_bytes())?;
         let mut replies = std::iter::from_fn(|| connection.receive().ok()).map(|reply| shown(&reply)).skip(2);
