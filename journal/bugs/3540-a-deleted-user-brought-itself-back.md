@@ -15,3 +15,6 @@ Failing every overtaken change would be simpler, but two admins at once would th
 **The tests** are `a_user_that_keeps_setting_its_own_rules_stays_removed` and `a_held_change_fails_once_its_user_is_deleted`. Both failed before. The gap in `ED.PLACE` was found by reading, and has no test.
 
 **The cost.** While the meta group's leader runs 0.1.0, it does not refuse an overtaken setting or check `ED.PLACE` in this way. A node of 0.1.0 whose `CONFIG SET` is overtaken replies `UNKNOWN`.
+
+**What is left.** A flood of changes at the node that leads the meta group overtakes every change from another node, as it did before. With 24 connections flooding, a `DELUSER` got `UNKNOWN` in 4 of 4 tries at other nodes, and succeeded in 2 of 2 at that node.
+The leader could give overtaken changes turns. That was not built.
