@@ -11,7 +11,10 @@ use edkv_core::replica::{Now, Shard};
 use edkv_session::{Attempt, Audited, Denial, Observed, Permissions, Right};
 use edkv_store::Lookups;
 use edkv_wire::ErrorReply;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
 
+use super::asker::Probe;
 use super::backup::Backup;
 use super::counting::{Counting, Logger};
 use super::tickets::KnownLeads;
@@ -50,6 +53,10 @@ pub(crate) struct Caller {
     pub(super) listed_at: Option<Time>,
     /// `Some` once the client has sent `MONITOR`.
     pub(super) monitor: Option<Arc<Monitor>>,
+    /// `Some` while the running command [changes the placement](super::asker).
+    pub(crate) probes: Option<mpsc::Receiver<Probe>>,
+    /// When the connection first did so.
+    pub(super) first_change_at: Option<Instant>,
 }
 
 impl Caller {
@@ -73,6 +80,8 @@ impl Caller {
             awaited_survey: 0,
             listed_at: None,
             monitor: None,
+            probes: None,
+            first_change_at: None,
         }
     }
 
@@ -265,7 +274,8 @@ impl edkv_session::Caller for Caller {
 
     #[inline]
     fn end_attempt(&mut self, input: &[u8], offset: usize, now: Now, attempt: Attempt) {
-        let log = Logger { slowlog: &self.context.metrics.slowlog, client: &self.client };
+        let log =
+            Logger { slowlog: &self.context.metrics.slowlog, cluster: self.context.host.cluster, client: &self.client };
         self.counting.end_attempt(log, (input, offset), now, attempt);
     }
 
