@@ -469,6 +469,12 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2316 [A deleted user returned](2316-a-deleted-user-returned.md)
 - 2318 [A missing admin passed for silence](2318-a-missing-admin-passed-for-silence.md)
 - 2319 [A recovery dropped the durable flag](2319-a-recovery-dropped-the-durable-flag.md)
+- 3540 [A deleted user brought itself back](3540-a-deleted-user-brought-itself-back.md)
+- 3541 [An abandoned grant undid a removal](3541-an-abandoned-grant-undid-a-removal.md)
+- 3542 [A starting node believed its disk's users](3542-a-starting-node-believed-its-disks-users.md)
+- 3543 [A new user hid a deleted one](3543-a-new-user-hid-a-deleted-one.md)
+- 3544 [Tracking outlived its right](3544-tracking-outlived-its-right.md)
+- 3545 [The slow log showed a lost durable write](3545-the-slow-log-showed-a-lost-durable-write.md)
 
 ## Lost puts, disk, memory and the rest
 
