@@ -16,8 +16,10 @@ Its status advised `edkv follow --discard`, which then deleted the synced puts.
 | If east failed at that moment, `edkv promote --force` on west succeeded, but kept `durability remote`, so nothing was confirmed | West was a primary already, and the command had no step left | It gives the old primary up, as any forced promotion does |
 | If the source's name was turned to the new primary, the old one never stopped, and both confirmed writes | The new primary asked itself, and any cluster without the link says that it has stopped | A cluster does not answer for its own source |
 
+A second tester then found two gaps. After `edkv detach` on the forced region, the other returned as a second primary, so the rule no longer needs the link. And clients that had moved to the failed region never came back, so a forced reign now succeeds the one for which its cluster had ended.
+
 A third cluster at the source's address, with the same admin password, would still be believed.
 
 **The tests** are `the_region_that_is_forced_after_an_unheard_takeover_confirms_and_stays_the_primary` and `a_new_primary_that_dials_itself_does_not_take_the_old_one_for_stopped`.
 
-**The cost.** One more reply between the regions, and one more change of the placement. Both are in version 4.
+**The cost.** One more reply between the regions, and one more change and field of the placement. All are in version 4.

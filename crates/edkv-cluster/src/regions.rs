@@ -37,6 +37,9 @@ pub struct Regions {
     /// The ids of earlier reigns, oldest first. Clients see them in place of the first `replaced_ids` of [`Placement::ids`].
     pub(crate) ancestry: Vec<RoleId>,
     pub(crate) replaced_ids: u32,
+    /// The reign for which this cluster has ended. Clients may have moved to that, so a forced promotion here must succeed it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) successor: Option<RoleId>,
     /// The archive that this cluster follows.
     pub restore: Option<Restore>,
     /// Whether it has followed one before.
@@ -231,11 +234,11 @@ pub fn awaited_follower(placement: &Placement) -> Option<Standby> {
     regions.standby.filter(|it| has_left && it.link.twin() == placement.reign())
 }
 
-/// Whether `placement` is that of a primary that was forced open after it had ended for the standby with `link`, which now has
-/// these `rules`. The forced promotion came later, and so stands.
-pub fn overrules(placement: &Placement, link: RoleId, rules: &SourceRules) -> bool {
-    placement.settings.regions.standby.is_some_and(|it| it.link == link)
-        && Role::under(placement.settings.role) == Role::Primary
+/// Whether `placement` is that of a primary that was forced open after it had ended for the standby which now has these `rules`.
+/// The two then have a common past, and the standby does not descend from the present reign. The forced promotion stands.
+pub fn overrules(placement: &Placement, rules: &SourceRules) -> bool {
+    Role::under(placement.settings.role) == Role::Primary
+        && placement.settings.regions.ancestry.iter().any(|id| rules.ids.contains(id))
         && !rules.ids.contains(&placement.reign())
 }
 
@@ -260,6 +263,7 @@ pub(crate) fn take_up_role(placement: &mut Placement, role: Role, id: RoleId) ->
         Role::Primary | Role::Following(_) => {
             // An import inherits no client.
             let mut ids = if role == Role::Primary { std::mem::take(&mut regions.ancestry) } else { Vec::new() };
+            ids.extend(regions.successor.take().filter(|_| role == Role::Primary));
             regions.is_deposed = false;
             regions.source =
                 followed.clone().filter(|_| role == Role::Primary).map(|it| SourceCluster { is_left: true, ..it });
@@ -324,7 +328,9 @@ fn end(placement: &mut Placement, link: RoleId, seen: u64) -> Result<(), BadAdmi
     }
     // With the same id, the standby's positions stay valid.
     let id = placement.settings.role.map_or(RoleId::from_entropy(placement.first_id().0), |order| order.id);
-    leave_reign(placement, RoleChange { role: Role::Ended, id, seen })
+    leave_reign(placement, RoleChange { role: Role::Ended, id, seen })?;
+    placement.settings.regions.successor = placement.settings.role.and_then(|it| it.next_link()).map(RoleId::twin);
+    Ok(())
 }
 
 fn halt(placement: &mut Placement, id: RoleId, is_remote: bool, seen: u64) -> Result<(), BadAdminOp> {
@@ -350,7 +356,7 @@ fn yield_to(placement: &mut Placement, link: RoleId, id: RoleId, rules: &SourceR
     let is_linked = placement.settings.regions.standby.is_some_and(|it| it.link == link);
     let is_opening =
         is_linked && placement.settings.regions.is_deposed && Role::under(placement.settings.role) == Role::Stopped;
-    if is_opening || overrules(placement, link, rules) {
+    if is_opening || overrules(placement, rules) {
         return refuse("the cluster has been promoted by force since it ended".into());
     }
     let next = placement.settings.role.and_then(|order| order.next_link());

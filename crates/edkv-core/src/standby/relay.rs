@@ -168,7 +168,7 @@ impl Request {
         let is_own = placement.settings.regions.source.as_ref().is_some_and(|source| source.link == self.link);
         match &self.wish {
             Wish::Depose | Wish::Yield(_) if is_own => Reply::Later,
-            Wish::Yield(rules) if overrules(&placement, self.link, rules) => Reply::Overruled,
+            Wish::Yield(rules) if overrules(&placement, rules) => Reply::Overruled,
             Wish::Depose => leave(RegionChange::Depose(self.link, stop_id())),
             Wish::Yield(rules) => leave(RegionChange::Yield(self.link, stop_id(), rules.clone())),
             _ if !is_linked => Reply::Refused(Refusal::Unlinked),

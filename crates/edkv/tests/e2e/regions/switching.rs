@@ -110,14 +110,19 @@ fn the_region_that_is_forced_after_an_unheard_takeover_confirms_and_stays_the_pr
         set(east, "durability", "remote")?;
         take_over_unheard(regions)?;
         let (forced, failed) = if is_east_forced { (east, west) } else { (west, east) };
+        let id_of_moved_clients = west.current_placement()?.ids_for_clients().pop().expect("it has one");
         promote(forced)?;
+        assert!(forced.current_placement()?.ids_for_clients().contains(&id_of_moved_clients));
         expect(forced, &["config"], 0, "durability = region")?;
+        expect(forced, &["detach"], 0, "no standby")?;
         Router::new(forced).save(&Records::small(0..20))?;
 
         wan.heal();
-        wait_until("one region to stop", || Ok(has_role(east, Role::Stopped)? || has_role(west, Role::Stopped)?))?;
-        assert!(has_role(forced, Role::Primary)?, "the region that returned has stopped the forced one");
         wait_until("the end of the link", || Ok(west.current_placement()?.settings.regions.source.is_none()))?;
+        let role_of = |cluster: &Cluster| cluster.current_placement().map(|it| Role::under(it.settings.role));
+        assert_eq!(role_of(forced)?, Role::Primary, "the region that returned has stopped the forced one");
+        // East follows west if it gets a request that was sent before the cut, and otherwise stops.
+        wait_until("the other region to yield", || Ok(!matches!(role_of(failed)?, Role::Primary | Role::Ended)))?;
         await_new_id(failed)?;
         expect(failed, &["follow", &seeds(forced), "--discard"], 0, "")?;
         catch_up(forced, failed)?;
