@@ -1,6 +1,6 @@
 # A forgotten shard's number was given out again
 
-2027-01-10. **Open.**
+2027-01-10. Fixed in [3500](3500-a-forgotten-shards-receipt-was-confirmed.md), which also replaces the test.
 
 **Found by** the simulator's drawn seeds: `splits`, seed 237818964410371, broke the rule that a durable entry is never replaced. The cluster has one replica of each shard.
 

@@ -29,7 +29,7 @@ impl Candidate {
     pub(crate) fn start(core: &mut RaftCore, now: Time, pre: bool) -> Self {
         let mut own_vote = WriteId(0);
         if !pre {
-            core.enter_term(core.hard_to_store().term.next());
+            core.enter_term(core.hard_to_store().term.next().max(core.first_term));
             core.hard.vote = Some((core.id, core.disk_state().incarnation));
             core.election.campaigns += 1;
             core.death_notices_used += u64::from(core.is_freed_by_death_notice(now));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::role::Role;
 use crate::{
-    DiskState, HardState, Incarnation, Position, Release, Releases, Replica, RoleName, Run, Status, Stored, Time,
+    DiskState, HardState, Incarnation, Position, Release, Releases, Replica, RoleName, Run, Status, Stored, Term, Time,
 };
 
 /// A new group's first candidate asks again after this long, since a voter may not have had the group yet.
@@ -68,6 +68,11 @@ impl Replica {
         let mut fork = Self::start(self.id(), self.config().clone(), stored, boot, now);
         fork.core.start_beside(&self.core, now);
         fork
+    }
+
+    /// Has the replica skip every term before `term` when it campaigns. A host can so give each fork epochs of its own.
+    pub fn set_first_term(&mut self, term: Term) {
+        self.core.first_term = term;
     }
 
     /// Campaigns at once, as the successor of the last term. Call this on the leader that proposed a fork's entry, which

@@ -71,6 +71,8 @@ pub(crate) struct RaftCore {
     pub(crate) slow_flushes: Duration,
     /// See [`Replica::set_floor`](crate::Replica::set_floor).
     pub(crate) floor: Option<Floor>,
+    /// See [`Replica::set_first_term`](crate::Replica::set_first_term).
+    pub(crate) first_term: Term,
     /// The last leader whose log contradicted an entry that is committed here, and its term. Cleared once this replica
     /// leads, or its log matches another leader's.
     pub(crate) conflict: Option<(NodeId, Term)>,
@@ -154,6 +156,7 @@ impl RaftCore {
             disk_wait: Duration::ZERO,
             slow_flushes: Duration::ZERO,
             floor: None,
+            first_term: Term(0),
             conflict: None,
             stepped_down: None,
             lateness: Default::default(),

@@ -13,7 +13,7 @@ use crate::{ClusterId, Placement, RemovedNode, ShardPlacement};
 
 /// How far the version rises at a refounding. Logs hold versions, such as that of the feed's setting, and the lost meta
 /// group may have made some that no running node has.
-pub(crate) const FOUNDING_STEP: u64 = 1_000_000;
+pub const FOUNDING_STEP: u64 = 1_000_000;
 /// A refounding's date is up to this many milliseconds after the last, even if the clocks say less. The span is random, so
 /// that two refoundings of one parent have different dates.
 const DATE_SPREAD_MS: u64 = 1 << 20;
@@ -203,7 +203,7 @@ impl Placement {
     }
 
     /// Each cluster that this one descends from, and then itself, with the last version that this placement includes.
-    fn ancestry(&self) -> impl Iterator<Item = (ClusterId, u64)> {
+    pub(crate) fn ancestry(&self) -> impl Iterator<Item = (ClusterId, u64)> {
         self.foundings.iter().map(|it| (it.parent, it.version)).chain([(self.cluster_id, self.version)])
     }
 

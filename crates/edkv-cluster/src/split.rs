@@ -43,9 +43,16 @@ impl Placement {
             (_, placed) if placed.history.is_closed() => (shard, "is being recovered"),
             (_, placed) if placed.is_moving() => (shard, "is moving"),
             (_, placed) if placed.history.id.is_none() => (shard, "has had no leader since the upgrade"),
-            _ => (shard, self.settings.regions.hindrance_to_split()?),
+            _ => (shard, self.lasting_hindrance_to_split(shard)?),
         };
         Some(format!("shard {shard} {why}"))
+    }
+
+    /// A hindrance that only the operator can end, in words that follow the shard's name.
+    pub fn lasting_hindrance_to_split(&self, shard: u32) -> Option<&'static str> {
+        const BARRED: &str = "is older than a recovery of the meta group, so its split needs cluster version 4; run \
+            `edkv upgrade finalize`";
+        self.settings.regions.hindrance_to_split().or(self.bars_split(shard, self.version + 1).then_some(BARRED))
     }
 
     pub(crate) fn order_split(&mut self, at: u16) -> Result<(), BadAdminOp> {

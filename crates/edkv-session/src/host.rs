@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use ed_raft::{NodeId, Refusal, Time};
 use edkv_core::errand::{Answer, Errand};
-use edkv_core::family::{Census, Counts, Family};
+use edkv_core::family::{Census, Counts, Family, Issuer};
 use edkv_core::rebalance::Tenure;
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
 use edkv_store::Lookups;
-use edkv_wire::{ErrorReply, SlotMap};
+use edkv_wire::{ErrorReply, Receipt, SlotMap};
 
 use crate::{Args, Denial, Flags, Lull, Permissions, Pipe, Table};
 
@@ -61,6 +61,8 @@ pub trait Node: Sized + 'static {
     }
     /// Whether `shard` is `ancestor`, or has come from that by splits. Takes no shard's lock.
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool;
+    /// Whose `receipt` is, by the placement. Takes no shard's lock.
+    fn issuer_of(&self, receipt: Receipt) -> Issuer;
     /// Whether any replica here may have a relative. Takes no lock.
     fn has_seen_split(&self) -> bool;
     /// See [`Family::kin_of`]. Takes no shard's lock.

@@ -138,7 +138,7 @@ pub(crate) async fn split_at(
     wait: Duration,
 ) -> Result<Placement, Failure> {
     let began = Instant::now();
-    if let Some(why) = placement.settings.regions.hindrance_to_split() {
+    if let Some(why) = placement.lasting_hindrance_to_split(placement.slots.shard_of(at)) {
         return Err(Failure::new(
             Exit::Failed,
             &format!("shard {} {why}", placement.slots.shard_of(at)),

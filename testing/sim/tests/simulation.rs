@@ -176,11 +176,8 @@ fn two_nodes_that_step_aside_together_do_not_fill_their_narrow_links_with_checks
 
 /// Shard 4 is split from shard 0, is forgotten with the meta group, and is then split from shard 1 in the same history.
 #[test]
-#[should_panic(expected = "known issue: two shards have had one number in one history")]
-fn a_split_after_a_refounding_takes_no_forgotten_shards_number() {
-    let report = run(Target::Splits, 237_818_964_410_371, false);
-    let has_two_logs = report.violations.iter().any(|it| it.rule == edkv_sim::Rule::Durable);
-    assert!(!has_two_logs, "known issue: two shards have had one number in one history");
+fn a_child_with_a_forgotten_shards_number_answers_for_none_of_its_epochs() {
+    pass(Target::Splits, 237_818_964_410_371, 1);
 }
 
 /// Every link blocks large messages. Shard 1's small entries wait behind a large one of shard 2, so its check is too small.

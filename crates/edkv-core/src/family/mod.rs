@@ -19,6 +19,7 @@ mod relatives;
 mod taker;
 mod tally;
 
+pub use edkv_cluster::Issuer;
 use edkv_cluster::Placement;
 use edkv_wire::Receipt;
 

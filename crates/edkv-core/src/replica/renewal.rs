@@ -18,7 +18,7 @@ use super::{Checkpoint, Life, Mandate, Now, RecoveryError, Shard, Start, StopSta
 use crate::recovery::SeedReader;
 
 /// No election reaches this epoch, so gossip of it is wrong, and must not use up the terms.
-const UNREACHABLE_EPOCH: Term = Term(1 << 40);
+const UNREACHABLE_EPOCH: Term = Term(1 << 60);
 
 /// A snapshot of a shard's keys, to be read without the shard's lock.
 pub struct Export {
@@ -131,6 +131,7 @@ impl Shard {
             rng,
         };
         shard.output.log.extend(is_orphan.then_some(LogEntry::Forget));
+        shard.follow_birth();
         shard.update_store(Work::UNLIMITED);
         shard.uncommitted_on_disk = shard.replica.log().uncommitted_bytes();
         Ok(shard)

@@ -27,7 +27,7 @@ impl Group {
             shard.share_nursery(&Arc::default());
             shard.configure_feed(edkv_store::FeedSetting { keep: 0, version: 1 });
             shard.set_shortage(Default::default());
-            shard.set_split_order(Some(Order { split, is_firm: false }), Kinship::Known, 1);
+            shard.set_split_order(Some(Order { split, is_firm: false, is_barred: false }), Kinship::Known, 1);
         }
     }
 

@@ -89,6 +89,10 @@ impl Node for Context {
         self.host.cluster.slots()
     }
 
+    fn issuer_of(&self, receipt: edkv_wire::Receipt) -> edkv_cluster::Issuer {
+        self.host.cluster.placement().issuer_of(receipt)
+    }
+
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
         shard == ancestor || self.host.cluster.placement().lineage(shard).any(|it| it == ancestor)
     }

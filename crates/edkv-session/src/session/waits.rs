@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ed_raft::Time;
-use edkv_core::family::{Coverage, Query, Step};
+use edkv_core::family::{Coverage, Issuer, Query, Step};
 use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Shard, Wait, Withhold};
 use edkv_wire::{ErrorReply, Loss, Receipt};
 
@@ -176,6 +176,16 @@ fn other_shard(receipt: Receipt, shard: u32) -> ErrorReply {
     ErrorReply::Err(format!("the receipt is of shard {}, but the key is in shard {shard}", receipt.shard).into())
 }
 
+/// Whose the client's receipt is. Only a shard with relatives can have a namesake, or answer for another shard.
+fn issuer_of(node: &impl Node, query: DurabilityQuery) -> Issuer {
+    match query {
+        DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt) if node.has_seen_split() => {
+            node.issuer_of(receipt)
+        }
+        _ => Issuer::Present,
+    }
+}
+
 /// How a wait ends that has got its `result` from `shard` alone.
 fn conclude(shard: &Shard, query: DurabilityQuery, result: DurabilityResult) -> End {
     match (query, result) {
@@ -254,9 +264,11 @@ impl Waiter {
                     return Some(End::Refused(refusal));
                 }
                 self.covers_a_promotion = query == DurabilityQuery::Sync(None) && shard.may_be_heir();
-                match read.judge(&shard, result) {
-                    Step::Done(result) => return Some(conclude(&shard, query, result)),
-                    Step::Count(judging) => self.family = Some(Box::new(FamilyWait::new(judging))),
+                match (read.judge(&shard, result), issuer_of(call.node, query)) {
+                    (_, Issuer::Namesake) => return Some(End::Resolved(DurabilityResult::NeverIssued)),
+                    (Step::Done(result), _) => return Some(conclude(&shard, query, result)),
+                    (Step::Count(_), Issuer::Unlisted) => return Some(End::TimedOut),
+                    (Step::Count(judging), Issuer::Present) => self.family = Some(Box::new(FamilyWait::new(judging))),
                 }
                 drop(shard);
                 return self.ask(call, number);

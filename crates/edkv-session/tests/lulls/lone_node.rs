@@ -176,6 +176,10 @@ impl Node for LoneNode {
         SLOTS.clone()
     }
 
+    fn issuer_of(&self, _: edkv_wire::Receipt) -> edkv_core::family::Issuer {
+        edkv_core::family::Issuer::Present
+    }
+
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
         shard == ancestor
     }

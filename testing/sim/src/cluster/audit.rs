@@ -8,21 +8,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use ed_raft::{Index, NodeId, Position, Term};
-use edkv_cluster::{ClusterId, NodeState, Placement};
+use ed_raft::{Epoch, Index, NodeId, Position, Term};
+use edkv_cluster::{ClusterId, FOUNDING_STEP, Issuer, NodeState, Placement};
 use edkv_core::bootstrap::Outcome;
 use edkv_core::rebalance::Host;
 use edkv_core::recovery::{Planned, Progress, Source};
-use edkv_core::replica::{Shard, Wait};
+use edkv_core::replica::{Life, Shard, Wait};
 use edkv_wire::status::ReplicaStatus;
-use edkv_wire::{META_GROUP, Receipt, SlotMap};
+use edkv_wire::{META_GROUP, Receipt, SlotMap, Split};
 
 use super::commands::{Ending, RunState};
 use super::faults::Loss;
 use super::histories::check_succession;
 use super::machine::Machine;
 use super::{Cluster, MachineId};
-use crate::check::Invariants;
+use crate::check::{Invariants, Violations};
 use crate::rng::RngExt;
 use crate::{Count, Rule};
 
@@ -52,12 +52,37 @@ pub(super) struct Group {
     pub(super) served: Vec<u64>,
     /// The histories that any replica has held.
     pub(super) begun: BTreeSet<u64>,
-    /// What the replicas of each history in `served` have committed.
-    logs: BTreeMap<u64, Invariants>,
+    /// What the replicas of each history in `served` have committed. A child that is born after a refounding may have the
+    /// number and the history of a forgotten one, so its log is kept under its birth too.
+    logs: BTreeMap<(u64, Option<Split>), Log>,
     /// The keys that each history in `served` must hold.
     pub(super) keys: BTreeMap<u64, Vec<u64>>,
     /// Every key that was ever synced, with its receipt.
     synced: Vec<(Receipt, u64)>,
+}
+
+#[derive(Default)]
+struct Log {
+    invariants: Invariants,
+    /// The last epoch that the log has inherited from a parent, or 0.
+    born_in: u64,
+}
+
+/// Checks that `shard`, if `placement` lists it, can confirm no receipt that another log of its number and history has given.
+fn check_namesake(shard: &Shard, placement: &Placement, namesake: &Log, violations: &mut Violations) {
+    let (number, own) = (shard.number(), shard.replica().committed_meta());
+    let origin = placement.shards.get(number as usize).and_then(|placed| placed.origin);
+    if shard.life() != Life::Active || !origin.is_some_and(|it| shard.splits().contains(&it.split)) {
+        return;
+    }
+    let is_shared = |it: &&Epoch| own.epochs().iter().any(|own| own.term == it.term);
+    let (history, born_in) = (own.history().map_or(0, |it| it.0), namesake.born_in);
+    for epoch in namesake.invariants.durable().epochs().iter().filter(|it| it.term.0 > born_in).filter(is_shared) {
+        let receipt = Receipt { history, shard: number, epoch: epoch.term.0, index: epoch.first.0 };
+        violations.require(placement.issuer_of(receipt) == Issuer::Namesake, Rule::Durable, || {
+            format!("two logs of group {number} and history {history:x} answer for epoch {}", epoch.term)
+        });
+    }
 }
 
 /// Where a replica's log ended.
@@ -333,7 +358,14 @@ impl Cluster {
             for (&group, shard) in node.shards.borrow().iter() {
                 let Group { served, logs, .. } = audit.groups.entry(group).or_default();
                 if let Some(history) = shard.replica().committed_meta().history().filter(|it| served.contains(&it.0)) {
-                    logs.entry(history.0).or_default().on_committed(shard.replica(), &mut self.violations);
+                    let birth = shard.splits().iter().copied().find(|it| it.child == group);
+                    let name = (history.0, birth.filter(|it| it.order > FOUNDING_STEP));
+                    let log = logs.entry(name).or_default();
+                    log.born_in = birth.map_or(0, |it| it.epoch);
+                    log.invariants.on_committed(shard.replica(), &mut self.violations);
+                    for (_, namesake) in logs.iter().filter(|&(other, _)| other.0 == name.0 && *other != name) {
+                        check_namesake(shard, &node.placement(), namesake, &mut self.violations);
+                    }
                 }
             }
         }

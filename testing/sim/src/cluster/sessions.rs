@@ -223,6 +223,10 @@ impl edkv_session::Node for Node {
         self.placement().slots.clone()
     }
 
+    fn issuer_of(&self, receipt: edkv_wire::Receipt) -> edkv_cluster::Issuer {
+        self.placement().issuer_of(receipt)
+    }
+
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
         self.placement().lineage(shard).any(|it| it == ancestor)
     }

@@ -21,6 +21,9 @@ pub struct Order {
     /// Set after a recovery. An absent node may have a child of the old history, whose number must go to no other parent.
     /// So the order is never declined, and does without the members that are not ready.
     pub is_firm: bool,
+    /// Whether the order must be declined. A meta group of 0.1.0 gives orders that [this build would
+    /// not](edkv_cluster::Placement::bars_split).
+    pub is_barred: bool,
 }
 
 /// What the leader must do next.
@@ -91,7 +94,7 @@ impl Deciding {
         splits: &Splits,
         is_ready: impl Fn(NodeId) -> bool,
     ) -> Option<Step> {
-        let (lease, Order { split, is_firm }) = (replica.config().lease, self.order);
+        let (lease, Order { split, is_firm, is_barred }) = (replica.config().lease, self.order);
         let has_waited = now - self.began >= lease * LEASES_TO_WAIT_FOR_MEMBERS;
         let is_fit = |id| (is_ready(id) && replica.peers().is_fit(now, id)) || mutant::on("split-without-every-voter");
         let are_all_fit = || replica.membership().members().iter().all(|it: &Member| it.has_vote() && is_fit(it.id));
@@ -103,6 +106,7 @@ impl Deciding {
             Stage::Committed => return Some(Step::EndTerm),
             Stage::Proposed | Stage::Declining => {}
             Stage::Waiting if is_decided => {}
+            Stage::Waiting if is_barred && !is_firm => return Some(Step::Propose(Decision::Decline(split.order))),
             Stage::Waiting if (may_drain && are_all_fit()) || (is_firm && has_waited) => {
                 return Some(Step::Prepare);
             }

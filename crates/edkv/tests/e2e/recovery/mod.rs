@@ -2,6 +2,7 @@
 
 pub(crate) mod cluster_identity;
 mod disks_of_other_clusters;
+mod forgotten_splits;
 pub(crate) mod lost_majorities;
 mod old_disks;
 mod returning_machines;
