@@ -47,7 +47,7 @@ impl Placement {
         let is_doubtful = |Origin { history, split }| {
             placed.history.id == Some(history)
                 && receipt.epoch < first_term_of_child(&split)
-                && self.may_give_a_namesake(history, split.order)
+                && self.is_refounded_between(history, split.order)
         };
         if placed.origin.is_some_and(is_doubtful) { Issuer::Namesake } else { Issuer::Present }
     }
@@ -56,11 +56,18 @@ impl Placement {
     /// node of 0.1.0 may come to lead the child, and would confirm a namesake's receipts.
     pub fn bars_split(&self, parent: u32, order: u64) -> bool {
         self.cluster_version < Version::FOURTH
-            && self.group(parent).history.id.is_some_and(|history| self.may_give_a_namesake(history, order))
+            && self.group(parent).history.id.is_some_and(|history| self.is_refounded_between(history, order))
+    }
+
+    /// Whether a backup of so many `shards`, of which one had `history`, may be from after a split that has been forgotten.
+    pub fn may_have_forgotten_shards(&self, shards: u32, history: ClusterId) -> bool {
+        let Some(first) = self.foundings.first() else { return false };
+        let kept = self.shards.iter().filter(|it| it.origin.is_none_or(|origin| origin.split.order < first.version));
+        kept.count() < shards as usize && self.is_refounded_between(history, self.version + 1)
     }
 
     /// Whether there was a refounding between the start of `history` and the version `order`.
-    fn may_give_a_namesake(&self, history: ClusterId, order: u64) -> bool {
+    fn is_refounded_between(&self, history: ClusterId, order: u64) -> bool {
         let ordered_in = self.ancestry().find(|&(_, last)| order <= last).map_or(self.cluster_id, |it| it.0);
         self.foundings.iter().any(|founding| founding.version < order)
             && self.ids.iter().skip_while(|&&id| id != ordered_in).all(|&id| id != history)

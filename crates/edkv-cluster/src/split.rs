@@ -4,6 +4,8 @@
 //! child then gets its number and its slots, and the parent's replicas, home and history. If the parent has declined, the
 //! order is only dropped. Meanwhile the parent does not move.
 
+use std::ops::RangeInclusive;
+
 use edkv_wire::{SLOTS, Split, Version};
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +95,14 @@ impl Placement {
         };
         let latest = self.slots.shards().contains(&parent).then(|| after(*self.slots.slots_of(parent).end()));
         std::iter::successors(latest.flatten(), move |origin| after(origin.split.last))
+    }
+
+    /// The slots that `shard` had when `history` began, if this placement knows of both.
+    pub fn slots_at_start_of(&self, shard: u32, history: ClusterId) -> Option<RangeInclusive<u16>> {
+        let since = &self.ids[self.ids.iter().position(|&id| id == history)?..];
+        let (first, last) = self.slots.shards().contains(&shard).then(|| self.slots.slots_of(shard))?.into_inner();
+        let later = self.children_of(shard).filter(|origin| since.contains(&origin.history));
+        Some(first..=later.map(|origin| origin.split.last).fold(last, u16::max))
     }
 
     pub(crate) fn has_valid_splits(&self) -> bool {

@@ -2,6 +2,8 @@
 //!
 //! The file is a series of [`framing`] frames: the head, chunks of keys, and an end. The end counts the chunks, so a
 //! truncated file is detected. Damage is an error of the kind `InvalidData`.
+//!
+//! A *trailer* may follow the end. It holds what the head has no room for, since 0.1.0 reads nothing beyond the end.
 
 use std::io::{self, Read};
 
@@ -50,13 +52,19 @@ impl KeyWriter {
     }
 
     /// Ends the file, and makes it durable in place of any other of its name.
-    pub fn finish(mut self, disk: &dyn Disk) -> io::Result<()> {
+    pub fn finish(self, disk: &dyn Disk) -> io::Result<()> {
+        self.finish_with(None::<()>, disk)
+    }
+
+    /// Like [`Self::finish`], with a `trailer`.
+    pub fn finish_with(mut self, trailer: Option<impl Serialize>, disk: &dyn Disk) -> io::Result<()> {
         self.put(Vec::new(), &Frame::<()>::End { chunks: self.chunks })?;
+        trailer.map_or(Ok(()), |trailer| self.put(Vec::new(), &trailer))?;
         self.temp_file.publish(disk, &*self.file)
     }
 
     /// Appends `bytes`, and then `frame`.
-    fn put(&mut self, mut bytes: Vec<u8>, frame: &Frame<impl Serialize>) -> io::Result<()> {
+    fn put(&mut self, mut bytes: Vec<u8>, frame: &impl Serialize) -> io::Result<()> {
         framing::encode(frame, &mut bytes);
         self.file.write_at(self.length, &bytes)?;
         self.length += bytes.len() as u64;
@@ -89,6 +97,14 @@ impl<R: Read, H: DeserializeOwned> KeyReader<R, H> {
             Frame::End { chunks } if chunks == self.chunks => Ok(None),
             _ => Err(damage("some of it is missing")),
         }
+    }
+
+    /// The trailer, if there is one. Call this once, after the last chunk.
+    pub fn trailer<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>>
+    where
+        R: io::BufRead,
+    {
+        if self.input.fill_buf()?.is_empty() { Ok(None) } else { read_frame(&mut self.input).map(Some) }
     }
 }
 

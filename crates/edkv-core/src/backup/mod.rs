@@ -35,7 +35,7 @@ pub struct Label {
     pub cluster: String,
     /// The cluster's id.
     pub cluster_id: ClusterId,
-    /// The cluster's number of shards, which determines the keys that belong to this shard.
+    /// The cluster's number of shards. After a split, that does not say which slots this shard has.
     pub shards: u32,
     /// The shard, and the last log entry that the keys reflect.
     pub as_of: Receipt,

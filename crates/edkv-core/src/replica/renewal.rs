@@ -26,6 +26,10 @@ pub struct Export {
     pub as_of: Receipt,
     /// The keys.
     pub keys: Snapshot,
+    /// The replica's history. A change of role has [`Self::as_of`] show another.
+    pub history: u64,
+    /// The latest split that the replica has come out of.
+    pub split: Option<edkv_wire::Split>,
 }
 
 /// The state with which a [replaced](Life::Replaced) replica starts again.
@@ -184,7 +188,11 @@ impl Shard {
     pub fn export(&mut self) -> Option<Export> {
         self.update_store(Work::UNLIMITED);
         let as_of = self.committed().filter(|_| self.is_store_current())?;
-        Some(Export { as_of, keys: self.store.snapshot().keys_only() })
+        Some(self.export_of(as_of, self.store.snapshot().keys_only()))
+    }
+
+    fn export_of(&self, as_of: Receipt, keys: Snapshot) -> Export {
+        Export { as_of, keys, history: self.for_protocol(as_of).history.0, split: self.splits().last().copied() }
     }
 
     /// The last entry that this replica knows to have committed, if it holds a history.
@@ -201,17 +209,17 @@ impl Shard {
         let entries = self.replica.log().uncommitted();
         let tail = entries.writes().map(Into::into).filter(|_| !mutant::on("recover-without-the-tail"));
         let as_of = self.for_client(ed_raft::Receipt { history, epoch: last.term, index: last.index });
-        Some(Export { as_of, keys: self.store.snapshot_with(tail.collect()) })
+        Some(self.export_of(as_of, self.store.snapshot_with(tail.collect())))
     }
 
     /// A [salvage](Self::salvage) that stops its new history if this one has ever logged a role. The placement may be from before
     /// the first such order, and would then make the shard a primary. Any order outranks the seed's.
     pub fn salvage_for_seed(&mut self) -> Option<Export> {
-        let Export { as_of, keys } = self.salvage()?;
+        let export = self.salvage()?;
         let logged =
             self.store.role().or_else(|| self.replica.log().uncommitted().writes().find_map(edkv_store::role_in));
         let stop = logged.map(|order| RoleOrder { version: 0, role: Role::Stopped, ..order });
-        Some(Export { as_of, keys: keys.with_role(stop) })
+        Some(Export { keys: export.keys.with_role(stop), ..export })
     }
 
     /// Whether a [salvage](Self::salvage) that has just been taken may have a key.

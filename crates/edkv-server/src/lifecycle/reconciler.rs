@@ -128,7 +128,7 @@ impl Reconciler {
             // The file may hold the only copy of some synced puts, so edkv never deletes it.
             let set_aside = |keys: Export| {
                 let shard = keys.as_of.shard;
-                let file = backup::save(keys, &placement, placement.slots.shard_count().max(shard + 1), &data)?;
+                let file = backup::save(keys, &placement, placement.slots.shard_count(), &data)?;
                 tracing::warn!(shard, "the shard has a new history; the old keys are in {}", file.display());
                 Ok(())
             };

@@ -2,10 +2,12 @@
 //! seed a new cluster of any shape.
 //!
 //! `MAGIC` is followed by a frame with the oldest cluster version that can hold the keys, which is the same in every
-//! release. The rest is a [file of keys](edkv_core::backup::key_file), whose head is a [`Label`].
+//! release. The rest is a [file of keys](edkv_core::backup::key_file), whose head is a [`Label`]. Its trailer has the
+//! first and the last slot of the shard. Files of 0.1.0 have no trailer.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Write};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 pub use edkv_core::backup::Label;
@@ -13,7 +15,7 @@ use edkv_core::backup::key_file::{KeyReader, KeyWriter, damage, fill, read_frame
 use edkv_core::framing;
 use edkv_core::replica::Export;
 use edkv_log::{RealDisk, TempFile};
-use edkv_wire::Version;
+use edkv_wire::{SLOTS, Version};
 
 /// The file extension of backups.
 pub const EXTENSION: &str = "backup";
@@ -51,10 +53,11 @@ impl Writer {
         self.keys.write(chunk)
     }
 
-    /// Writes the last frame, flushes the file, and gives it its name. Returns the size of the chunks.
-    pub fn finish(self) -> io::Result<u64> {
+    /// Ends the file with the `slots` whose keys it has, if those are known. Flushes the file, and gives it its name.
+    /// Returns the size of the chunks.
+    pub fn finish(self, slots: Option<RangeInclusive<u16>>) -> io::Result<u64> {
         self.keys.file().write_at(0, &start(self.version))?;
-        self.keys.finish(&self.partial.directory).map(|()| self.key_bytes)
+        self.keys.finish_with(slots.map(RangeInclusive::into_inner), &self.partial.directory).map(|()| self.key_bytes)
     }
 }
 
@@ -82,13 +85,18 @@ pub fn raise_version(path: &Path, version: Version) -> io::Result<()> {
 
 /// Writes `export` to a file in `directory`, and returns the path. The file is named after its receipt, so it never
 /// replaces a backup of another state.
+///
+/// The replica may have had a split that `cluster` has forgotten, and that the number of `shards` leaves out.
 pub(crate) fn save(
     mut export: Export,
     cluster: &edkv_cluster::Placement,
     shards: u32,
     directory: &Path,
 ) -> io::Result<PathBuf> {
-    let Export { as_of, .. } = export;
+    let Export { as_of, split, .. } = export;
+    let shards = shards.max(split.map_or(as_of.shard, |split| split.child) + 1);
+    let unsplit = || cluster.slots_at_start_of(as_of.shard, edkv_cluster::ClusterId(export.history));
+    let slots = split.map(|split| split.slots_of(as_of.shard)).or_else(unsplit);
     let name = format!("{as_of}.{EXTENSION}");
     let unix_ms = crate::clock::now().unix_ms;
     let mut writer = Writer::create(
@@ -99,7 +107,7 @@ pub(crate) fn save(
     let mut chunk = Vec::new();
     let mut chunks = std::iter::from_fn(|| export.keys.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk)));
     chunks.try_for_each(|chunk| writer.write(chunk))?;
-    writer.finish()?;
+    writer.finish(slots)?;
     Ok(directory.join(name))
 }
 
@@ -117,6 +125,7 @@ pub fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
 pub struct Reader<R = BufReader<File>> {
     keys: KeyReader<R, Label>,
     version: Version,
+    slots: Option<RangeInclusive<u16>>,
 }
 
 impl Reader {
@@ -126,7 +135,7 @@ impl Reader {
     }
 }
 
-impl<R: Read> Reader<R> {
+impl<R: BufRead> Reader<R> {
     fn new(mut input: R) -> io::Result<Self> {
         let mut magic = [0; MAGIC.len()];
         fill(&mut input, &mut magic)?;
@@ -135,7 +144,7 @@ impl<R: Read> Reader<R> {
         }
         let version = Version(u32::from_le_bytes(read_frame(&mut input)?));
         version.check().map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
-        Ok(Self { keys: KeyReader::new(input)?, version })
+        Ok(Self { keys: KeyReader::new(input)?, version, slots: None })
     }
 
     /// The oldest cluster version that can hold the backup's keys.
@@ -150,7 +159,19 @@ impl<R: Read> Reader<R> {
 
     /// The next chunk of keys. `None` means that the file has ended, and was complete.
     pub fn next_chunk(&mut self) -> io::Result<Option<Vec<u8>>> {
-        self.keys.next_chunk()
+        let chunk = self.keys.next_chunk()?;
+        if chunk.is_none() {
+            self.slots = self.keys.trailer()?.map(|(first, last)| first..=last);
+        }
+        match &self.slots {
+            Some(slots) if slots.is_empty() || *slots.end() >= SLOTS => Err(damage("it names slots that do not exist")),
+            _ => Ok(chunk),
+        }
+    }
+
+    /// The slots whose keys the file has, if it names them. Ask once it has ended.
+    pub fn slots(&self) -> Option<RangeInclusive<u16>> {
+        self.slots.clone()
     }
 }
 
@@ -177,7 +198,7 @@ mod tests {
         let mut writer = Writer::create(directory.path(), "one.backup", label.clone())?;
         chunks.iter().try_for_each(|chunk| writer.write(chunk.clone()))?;
         assert!(list(directory.path())?.is_empty());
-        writer.finish()?;
+        writer.finish(None)?;
 
         let bytes = fs::read(&path)?;
         assert_eq!(read_all(&bytes)?, (label, chunks));
@@ -186,6 +207,28 @@ mod tests {
             flipped[place] ^= 0x10;
             assert!(read_all(&flipped).is_err() && read_all(&bytes[..place]).is_err(), "at byte {place}");
         }
+        Ok(())
+    }
+
+    #[test]
+    fn the_slots_follow_the_bytes_that_an_earlier_release_reads_and_never_come_out_wrong() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let as_of = Receipt { history: 7, shard: 1, epoch: 2, index: 3 };
+        let label = Label { cluster: "kestrel".into(), cluster_id: ClusterId(9), shards: 4, as_of, unix_ms: 5 };
+        let write = |slots| {
+            Writer::create(directory.path(), "one.backup", label.clone())?.finish(slots)?;
+            fs::read(directory.path().join("one.backup"))
+        };
+        let read = |bytes: &[u8]| Reader::new(bytes).and_then(|mut it| it.next_chunk().map(|_| it.slots()));
+        let (plain, named) = (write(None)?, write(Some(300..=4_095))?);
+        assert!(named.starts_with(&plain));
+        assert_eq!((read(&plain)?, read(&named)?), (None, Some(300..=4_095)));
+        for place in plain.len()..named.len() {
+            let mut flipped = named.clone();
+            flipped[place] ^= 0x10;
+            assert!(read(&flipped).is_err() && (place == plain.len() || read(&named[..place]).is_err()), "at {place}");
+        }
+        assert!(read(&write(Some(0..=SLOTS))?).is_err());
         Ok(())
     }
 }

@@ -6,12 +6,12 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use edkv_acl::Users;
 use edkv_cluster::ClusterId;
 use edkv_server::backup::{self, Label, Reader};
 use edkv_store::DurableRule;
-use edkv_wire::Version;
+use edkv_wire::{SLOTS, Version};
 
 use super::manifest;
 use crate::text::list;
@@ -29,6 +29,8 @@ pub(crate) struct Directory {
     moment_ms: Option<u64>,
     /// The shards that have no file.
     pub(crate) missing: Vec<u32>,
+    /// The slots that have no file, if every file names its slots. A number can mean other slots in another file's cluster.
+    pub(crate) gaps: Vec<RangeInclusive<u16>>,
     /// The shards whose files are not of the backup's moment: all of them, if it has none.
     pub(crate) of_other_moments: Vec<u32>,
     /// The checksum of all the chunks, in order.
@@ -54,6 +56,8 @@ pub(crate) struct Verified {
     pub(crate) label: Label,
     pub(crate) version: Version,
     /// From the lowest slot that has a key to the highest.
+    pub(crate) used_slots: Option<RangeInclusive<u16>>,
+    /// The slots that the file says it has.
     pub(crate) slots: Option<RangeInclusive<u16>>,
     rule: Option<DurableRule>,
     checksum: crc32fast::Hasher,
@@ -71,13 +75,14 @@ impl Directory {
 
         let oldest = found.iter().map(|file| &file.label).min_by_key(|label| label.unix_ms);
         let oldest = oldest.with_context(|| format!("there is no backup in {name}"))?.clone();
+        let (gaps, shards) = (gaps_in(&found), found.iter().map(|file| file.label.shards).fold(0, u32::max));
         let listed: HashSet<_> = moment.iter().flat_map(|moment| &moment.files).collect();
         let (mut files, mut of_other_moments, mut checksum) = (BTreeMap::new(), Vec::new(), crc32fast::Hasher::new());
         for Verified { path, label, checksum: of_file, .. } in &found {
             let shard = label.as_of.shard;
             ensure!(label.cluster_id == oldest.cluster_id, "{name} has backups of several clusters");
-            ensure!(label.shards == oldest.shards, "{name} has files from before and after a split");
-            ensure!(shard < oldest.shards, "{name} holds a backup of the meta group, which has no keys of yours");
+            ensure!(gaps.is_some() || label.shards == shards, "{name} has files from before and after a split");
+            ensure!(shard < label.shards, "{name} holds a backup of the meta group, which has no keys of yours");
             ensure!(files.insert(shard, path.clone()).is_none(), "{name} has two backups of shard {shard}");
             of_other_moments.extend((!listed.contains(&label.as_of)).then_some(shard));
             checksum.combine(of_file);
@@ -88,6 +93,7 @@ impl Directory {
             manifest::NAME
         );
         check_disjoint(&found).with_context(|| format!("{name} has files from before and after a split"))?;
+        let may_lack = gaps.as_ref().is_none_or(|gaps| !gaps.is_empty());
         let rule = found.iter().filter_map(|file| file.rule.clone()).max_by_key(|rule| rule.version);
         let named_users = rule.iter().filter(|_| moment.is_none()).flat_map(|rule| rule.users.split_whitespace());
         let doubt_of_users = match &moment {
@@ -101,7 +107,8 @@ impl Directory {
             has_lost_manifest: moment.is_none() && found.iter().any(|file| file.version >= Version::THIRD),
             missing_users: named_users.map(str::to_owned).collect(),
             doubt_of_users,
-            missing: (0..oldest.shards).filter(|shard| !files.contains_key(shard)).collect(),
+            missing: (0..shards).filter(|shard| may_lack && !files.contains_key(shard)).collect(),
+            gaps: gaps.unwrap_or_default(),
             moment_ms: moment.as_ref().map(|it| it.unix_ms).filter(|_| of_other_moments.len() < files.len()),
             checksum: checksum.finalize(),
             bytes: found.iter().map(|file| file.bytes).sum(),
@@ -113,18 +120,26 @@ impl Directory {
         })
     }
 
-    /// Fails if the backup, which is in `directory`, lacks any shard.
+    /// What the backup lacks, if anything, such as `shards 2-3`.
+    pub(crate) fn lack(&self) -> Option<String> {
+        let gaps = Vec::from_iter(self.gaps.iter().map(|gap| format!("{}-{}", gap.start(), gap.end())));
+        match (self.missing.is_empty(), gaps.is_empty()) {
+            (false, _) => Some(list(&self.missing)),
+            (true, false) => Some(format!("slots {}", gaps.join(", "))),
+            (true, true) => None,
+        }
+    }
+
+    /// Fails if the backup, which is in `directory`, lacks any shard or slot.
     pub(crate) fn check_whole(&self, directory: &Path) -> Result<()> {
-        ensure!(
-            self.missing.is_empty(),
-            "{} holds {} of {} shards, and lacks {}. Copy the missing files in from another backup of that cluster, or \
+        let Some(lack) = self.lack() else { return Ok(()) };
+        bail!(
+            "{} holds {} of {} shards, and lacks {lack}. Copy the missing files in from another backup of that cluster, or \
              pass --allow-missing-shards to go on without those keys",
             directory.display(),
             self.files.len(),
-            self.oldest.shards,
-            list(&self.missing)
-        );
-        Ok(())
+            self.files.len() + self.missing.len().max(1),
+        )
     }
 
     /// Fails if the backup, which is in `directory`, has lost its users, or if it may have, and the new cluster `has_passwords`.
@@ -164,10 +179,9 @@ impl Directory {
 
     fn doubt_of_moment(&self) -> Option<String> {
         let apart = match (self.moment_ms, &self.of_other_moments[..]) {
-            (None, _) if self.oldest.shards == 1 => return None,
+            (None, _) if self.files.len() == 1 && self.lack().is_none() => return None,
             (None, _) => "Each shard of this backup is of a different moment".to_owned(),
-            (Some(_), []) if self.missing.is_empty() => return None,
-            (Some(_), []) => format!("The backup lacks {}", list(&self.missing)),
+            (Some(_), []) => format!("The backup lacks {}", self.lack()?),
             (Some(_), others) => format!("The backup has {} from another moment than the rest", list(others)),
         };
         Some(format!("{apart}. So it may have a write, and lack one on another shard that was durable before."))
@@ -176,13 +190,23 @@ impl Directory {
 
 /// A shard's slots are one range. Files that overlap would give a restore two versions of some keys.
 fn check_disjoint(files: &[Verified]) -> Result<()> {
-    let span = |file: &Verified| Some((file.slots.clone()?.into_inner(), file.label.as_of.shard));
+    let slots = |file: &Verified| file.slots.clone().or(file.used_slots.clone());
+    let span = |file: &Verified| Some((slots(file)?.into_inner(), file.label.as_of.shard));
     let mut spans = Vec::from_iter(files.iter().filter_map(span));
     spans.sort_unstable();
     for (((_, last), shard), ((first, _), next)) in spans.iter().zip(spans.iter().skip(1)) {
         ensure!(last < first, "the slots of shards {shard} and {next} overlap");
     }
     Ok(())
+}
+
+/// The slots that none of the `files` has. `None` if any file does not name its slots.
+fn gaps_in(files: &[Verified]) -> Option<Vec<RangeInclusive<u16>>> {
+    let mut spans = files.iter().map(|file| Some(file.slots.clone()?.into_inner())).collect::<Option<Vec<_>>>()?;
+    spans.sort_unstable();
+    let starts = [0].into_iter().chain(spans.iter().map(|&(_, last)| last + 1));
+    let ends = spans.iter().map(|&(first, _)| first).chain([SLOTS]);
+    Some(starts.zip(ends).filter(|(start, end)| start < end).map(|(start, end)| start..=end - 1).collect())
 }
 
 impl Verified {
@@ -205,11 +229,17 @@ impl Verified {
             checksum.update(&chunk);
             bytes += chunk.len() as u64;
         }
-        let slots = (first <= last).then_some(first..=last);
+        let (slots, used_slots) = (file.slots(), (first <= last).then_some(first..=last));
+        let is_within = |slots: &RangeInclusive<u16>| slots.contains(&first) && slots.contains(&last);
+        ensure!(
+            used_slots.is_none() || slots.as_ref().is_none_or(is_within),
+            "it has keys of other slots than it says"
+        );
         Ok(Self {
             path: path.into(),
             label: file.label().clone(),
             version: file.version(),
+            used_slots,
             slots,
             rule,
             checksum,
@@ -225,6 +255,6 @@ impl fmt::Display for Directory {
         // A later date cannot be printed, and only an edited manifest has one.
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms.min(1 << 47)));
         write!(f, "a backup of cluster {cluster} ({cluster_id}) {how} {time}")?;
-        if self.missing.is_empty() { Ok(()) } else { write!(f, ", WITHOUT the keys of its {}", list(&self.missing)) }
+        self.lack().map_or(Ok(()), |lack| write!(f, ", WITHOUT the keys of its {lack}"))
     }
 }

@@ -107,11 +107,12 @@ fn verify(path: &Path) -> Result<Report> {
         "bytes": backup.bytes,
         "cluster_id": backup.cluster_id().to_string(),
         "missing_shards": backup.missing,
+        "missing_slots": Vec::from_iter(backup.gaps.iter().map(|gap| [gap.start(), gap.end()])),
         "missing_manifest": backup.has_lost_manifest,
         "missing_users": backup.missing_users,
         "shards_of_other_moments": backup.of_other_moments,
     });
-    let exit = if backup.missing.is_empty() && !backup.has_lost_manifest { Exit::Done } else { Exit::Degraded };
+    let exit = if backup.lack().is_none() && !backup.has_lost_manifest { Exit::Done } else { Exit::Degraded };
     Ok(Report { exit, text: line(text), advice: backup.caveat(), json })
 }
 
@@ -191,9 +192,13 @@ async fn back_up(
 }
 
 async fn copy_into(directory: &Path, client: &Client, args: &Args) -> Copied<ShardFile> {
-    let options = Options { shards: client.shard_count(), rate: args.rate.as_u64(), timeout: args.remote.timeout };
+    let shards = client.shards();
+    let options = Options { shards: shards.len() as u32, rate: args.rate.as_u64(), timeout: args.remote.timeout };
     let progress = ProgressBar::new(options.shards.into());
-    let new_file = |label| ShardFile::new(label, directory.into(), progress.clone());
+    let new_file = |label: backup::Label| {
+        let slots = shards[label.as_of.shard as usize].slots.clone();
+        ShardFile::new(label, slots, directory.into(), progress.clone())
+    };
     let copied = copy_all(&Nodes::new(client, options.timeout), &new_file, options).await;
     progress.finish_and_clear();
     copied

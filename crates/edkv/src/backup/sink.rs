@@ -4,6 +4,7 @@
 use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -24,6 +25,7 @@ use super::file_name;
 
 pub(super) struct ShardFile {
     label: Label,
+    slots: RangeInclusive<u16>,
     directory: PathBuf,
     /// The size of the snapshot, once its file is complete.
     key_bytes: Cell<Option<u64>>,
@@ -47,8 +49,8 @@ pub(super) struct Saved {
 }
 
 impl ShardFile {
-    pub(super) fn new(label: Label, directory: PathBuf, progress: ProgressBar) -> Self {
-        Self { label, directory, key_bytes: None.into(), spool: RefCell::default(), progress }
+    pub(super) fn new(label: Label, slots: RangeInclusive<u16>, directory: PathBuf, progress: ProgressBar) -> Self {
+        Self { label, slots, directory, key_bytes: None.into(), spool: RefCell::default(), progress }
     }
 
     /// Brings the file up to `point`, which the writes have reached.
@@ -68,7 +70,8 @@ impl Sink for ShardFile {
         while let Some(chunk) = chunks.try_next().await? {
             file = blocking(move || Ok(file.write(chunk).map(|()| file)?)).await?;
         }
-        self.key_bytes.set(Some(blocking(move || Ok(file.finish()?)).await?));
+        let slots = self.slots.clone();
+        self.key_bytes.set(Some(blocking(move || Ok(file.finish(Some(slots))?)).await?));
         self.progress.inc(1);
         Ok(())
     }
@@ -107,7 +110,7 @@ impl Spool {
         while changed.next_chunk(&mut chunk) {
             new.write(std::mem::take(&mut chunk))?;
         }
-        Ok(Saved { as_of: point, bytes: new.finish()? })
+        Ok(Saved { as_of: point, bytes: new.finish(old.slots())? })
     }
 
     /// Visits the writes up to index `through`, in order. Returns their number.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::Placement;
+use edkv_cluster::{ClusterId, Placement};
 use edkv_core::backup::divide;
 use edkv_core::recovery::Chunks;
 use edkv_server::backup::{self, Label, Reader};
@@ -35,7 +35,7 @@ pub(super) fn verify(backup: &Path) -> Result<Vec<Verified>> {
 pub(super) fn assign(backup: &[Verified], placement: &Placement) -> Result<Files, Failure> {
     let refuse = |why: String, next: &str| Err(Failure::new(Exit::Failed, &why, &format!("Nothing changed. {next}")));
     let (count, mut files) = (placement.slots.shard_count(), Files::new());
-    for Verified { path, label, version, slots, .. } in backup {
+    for Verified { path, label, version, slots, used_slots, .. } in backup {
         // The shard that had the slots of `shard` when the file was made.
         let then = |shard| placement.lineage(shard).find(|&ancestor| ancestor < label.shards);
         let is_earlier = label.cluster_id == placement.first_id() && label.shards < count;
@@ -43,14 +43,22 @@ pub(super) fn assign(backup: &[Verified], placement: &Placement) -> Result<Files
             let why = format!("the backup is of {} shards, and this cluster has {count}", label.shards);
             return refuse(why, "`edkv init --from` can change the number.");
         }
-        // A file does not name its slots. Only the other files show that none of the shard's keys is elsewhere.
+        // A file of 0.1.0 does not name its slots. Only the other files show that none of the shard's keys is elsewhere.
         if label.cluster_id != placement.first_id() && backup.len() < label.shards as usize {
             let why = "this is only part of another cluster's backup, whose shards may have had other slots";
             return refuse(why.into(), "Give the whole directory, and name the shards with --shards.");
         }
+        let may_be_forgotten = placement.may_have_forgotten_shards(label.shards, ClusterId(label.as_of.history));
+        if slots.is_none() && may_be_forgotten && backup.len() < label.shards as usize {
+            let why = "this is only part of a backup that may be from after a split which a recovery has undone";
+            return refuse(why.into(), "Give the whole directory, and name the shards with --shards.");
+        }
         let is_in_file = |shard: &u32| then(*shard) == Some(label.as_of.shard);
-        let mut ends = slots.iter().flat_map(|slots| [*slots.start(), *slots.end()]);
-        if label.as_of.shard < count && !ends.all(|slot| is_in_file(&placement.slots.shard_of(slot))) {
+        let mut ends = used_slots.iter().flat_map(|slots| [*slots.start(), *slots.end()]);
+        let mut wanted = placement.slots.shards().filter(is_in_file).flat_map(|it| placement.slots.slots_of(it));
+        let lacks_slots = slots.as_ref().is_some_and(|slots| !wanted.all(|slot| slots.contains(&slot)));
+        let has_others = !ends.all(|slot| is_in_file(&placement.slots.shard_of(slot)));
+        if label.as_of.shard < count && (lacks_slots || has_others) {
             let why = format!("shard {} has other slots in the backup than in this cluster", label.as_of.shard);
             return refuse(why, "`edkv init --from` takes any backup.");
         }
