@@ -254,7 +254,7 @@ impl Client {
         convert: Convert<T>,
         began: Instant,
     ) -> Pending<T> {
-        if !(self.shard_count()..edkv_wire::SLOTS.into()).contains(&receipt.shard) {
+        if self.knows(receipt.shard) || receipt.shard >= edkv_wire::SLOTS.into() {
             return self.ask_known_shard(receipt, name, shape, convert, began);
         }
         let (client, (caller, outcome)) = (self.clone(), oneshot::channel());
@@ -267,14 +267,20 @@ impl Client {
         Pending { outcome, convert, shard: receipt.shard, access: Access::Shard, write: None, observer: None }
     }
 
-    /// Waits for a shard that the map lacks, since a split may have made it. Any node's list may be old, so only the
+    /// Whether the map has `shard`, and no recovery can have given that number to other slots.
+    pub(crate) fn knows(&self, shard: u32) -> bool {
+        let router = self.0.router.lock();
+        (shard as usize) < router.map().shard_count() && !router.may_misnumber()
+    }
+
+    /// Waits for a shard that the client does not [know](Self::knows), since a split may have made it. Any node's list may be old, so only the
     /// leaders can show that there is no such shard.
     pub(crate) async fn look_for(&self, shard: u32, began: Instant) -> Result<(), Error> {
         if shard >= edkv_wire::SLOTS.into() {
             return Err(Error::no_such_shard(shard));
         }
         let listed = async {
-            while self.shard_count() <= shard {
+            while !self.knows(shard) {
                 if Instant::now() >= self.deadline(began) {
                     return Err(Error::Unavailable { shard, cause: crate::Cause::NoLeader });
                 }

@@ -68,6 +68,11 @@ impl Ids {
         self.receipts[shard] = Some(receipt);
     }
 
+    /// Call when `shard` has become the number of a new shard.
+    pub(crate) fn forget_receipt(&mut self, shard: u32) {
+        self.receipts.get_mut(shard as usize).map(Option::take);
+    }
+
     /// Gives a durable write that is about to be sent its id. An earlier try has been refused, and so has logged none.
     #[inline]
     pub(crate) fn give(&self, call: &mut Call, now: Instant) {

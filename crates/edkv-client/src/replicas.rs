@@ -74,7 +74,7 @@ impl Replicas {
     /// `None` if the leader must be read instead.
     async fn read_in_zone(&self, shard: u32, request: &Request) -> Option<Outcome> {
         // The client's map is older than a split, so it cannot tell which receipt is this key's.
-        if self.after.last_key_value().is_some_and(|(_, last)| last.shard >= self.client.shard_count()) {
+        if self.after.last_key_value().is_some_and(|(_, last)| !self.client.knows(last.shard)) {
             return None;
         }
         let node = self.client.holder_in(shard, &self.zone).filter(|_| request.bytes.len() <= MAX_REQUEST_BYTES)?;

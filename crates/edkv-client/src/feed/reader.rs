@@ -100,8 +100,13 @@ impl Reader {
             Job::LookAfter(slots) => self.look_after(slots).await,
             Job::AskExtent(shard) => _ = self.insist(|| self.extent_of(shard)).await,
             Job::Find(shard) => {
-                self.insist(|| self.source.client.look_for(shard, Instant::now())).await;
-                self.look_after(self.source.client.slots().slots_of(shard)).await;
+                let client = &self.source.client;
+                let find = || async move {
+                    client.look_for(shard, Instant::now()).await?;
+                    let map = client.slots();
+                    map.shards().contains(&shard).then(|| map.slots_of(shard)).ok_or(Error::no_such_shard(shard))
+                };
+                self.look_after(self.insist(find).await).await;
             }
         }
         Some(())

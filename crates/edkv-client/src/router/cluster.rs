@@ -50,6 +50,11 @@ impl Cluster {
         self.first.is_some_and(|first| first != receipt.history) && self.histories.insert(receipt.history)
     }
 
+    /// Call when `shard` has become the number of a new shard, which may be of the first history.
+    pub(super) fn forget_histories_of(&mut self, shard: u32) {
+        self.recovered.remove(&shard);
+    }
+
     /// Passes on an answer, unless it is from a history that is over. This covers the time until the client has the
     /// recovery's id, and recoveries from before there were lists of ids. A mark's or a sync's history may only stand
     /// for a family of shards, and so proves no recovery.

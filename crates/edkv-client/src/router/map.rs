@@ -19,6 +19,7 @@ pub(crate) struct Map {
     pub(super) is_split: bool,
     nodes: Vec<Node>,
     by_name: BTreeMap<String, NodeId>,
+    /// By number. After a recovery there may be more than `slots` has, since a task may still ask about a forgotten shard.
     shards: Vec<Shard>,
     /// By shard: a replica, and the leader that the replica reported while that leader was suspect.
     unreached_leaders: BTreeMap<u32, (NodeId, NodeId)>,
@@ -58,7 +59,7 @@ pub(super) fn slot_map_of(rows: &[ShardInfo]) -> Option<SlotMap> {
 impl Map {
     /// Whether any shard is known to have a leader.
     pub(crate) fn has_a_leader(&self) -> bool {
-        self.shards.iter().any(|shard| shard.leader.is_some())
+        self.shards[..self.shard_count()].iter().any(|shard| shard.leader.is_some())
     }
 
     pub(crate) fn new(nodes: Vec<NodeInfo>, shards: Vec<ShardInfo>) -> Option<Self> {
@@ -78,21 +79,31 @@ impl Map {
             described_by: None,
         };
         map.learn_nodes(nodes);
-        map.grow(map.slots.clone(), &shards);
+        map.take_slots(map.slots.clone(), &shards);
         Some(map)
     }
 
-    /// Adds the shards that only `rows` have. `slots` is the map of `rows`.
-    pub(super) fn grow(&mut self, slots: SlotMap, rows: &[ShardInfo]) {
-        for info in &rows[self.shards.len()..] {
-            self.shards.push(Shard { leader: self.named_leader(info), info: info.clone(), is_redirected: false });
+    /// Takes `slots`, which is the map of `rows`. Returns the numbers that now mean a new shard. No shard's first slot changes.
+    pub(super) fn take_slots(&mut self, slots: SlotMap, rows: &[ShardInfo]) -> Vec<u32> {
+        let known = self.shard_count().min(self.shards.len());
+        let is_known =
+            |it: &ShardInfo| (it.shard as usize) < known && self.slots.slots_of(it.shard).start() == it.slots.start();
+        let new = Vec::from_iter(rows.iter().filter(|it| !is_known(it)));
+        for &info in &new {
+            let shard = Shard { leader: self.named_leader(info), info: info.clone(), is_redirected: false };
+            match self.shards.get_mut(info.shard as usize) {
+                Some(forgotten) => *forgotten = shard,
+                None => self.shards.push(shard),
+            }
+            self.cluster.forget_histories_of(info.shard);
         }
         self.is_split = slots != SlotMap::even(slots.shard_count());
         self.slots = slots;
+        new.into_iter().map(|info| info.shard).collect()
     }
 
     pub(crate) fn shard_count(&self) -> usize {
-        self.shards.len()
+        self.slots.shard_count() as usize
     }
 
     pub(crate) fn shards(&self) -> Vec<ShardInfo> {
@@ -102,7 +113,7 @@ impl Map {
             slots: self.slots.slots_of(info.shard),
             ..info.clone()
         };
-        self.shards.iter().map(row).collect()
+        self.shards[..self.shard_count()].iter().map(row).collect()
     }
 
     pub(crate) fn nodes(&self) -> Vec<NodeInfo> {

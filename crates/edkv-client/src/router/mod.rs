@@ -111,7 +111,7 @@ impl Router {
             ids: Ids::new(&options),
             active: ActiveShards::default(),
             calls_numbered: 0,
-            growth: Growth::default(),
+            growth: Growth::new(map.cluster.id()),
             options,
             map,
             wakeup,
@@ -370,8 +370,11 @@ impl Router {
                 let must_redial = is_misrouted && !has_calls();
                 let is_redirected = matches!(reply, Err(ErrorReply::Moved { .. }));
                 let answered_by = reply.as_ref().ok().and_then(|it| it.receipt).map(|it| it.shard);
+                let is_new = answered_by.is_some_and(|shard| shard as usize >= self.map.shard_count());
+                self.growth.is_contradicted |=
+                    !is_new && !call.is_question() && answered_by.is_some_and(|it| it != call.shard);
                 self.conclude(call, id.node, reply, now);
-                if answered_by.is_some_and(|shard| shard as usize >= self.map.shard_count()) {
+                if is_new || self.may_misnumber() {
                     self.look_for_new_shards(Some(id.node), now);
                 }
                 // A node that has returned is suspect until it answers a greeting, which need not wait for a tick.
@@ -400,7 +403,8 @@ impl Router {
             }
             (Awaited::Nodes, Ok(it)) => self.map.learn_nodes(rows(&it.reply, NodeInfo::parse).unwrap_or_default()),
             (Awaited::Shards(_), Ok(it)) => {
-                self.learn_shards(rows(&it.reply, ShardInfo::parse).unwrap_or_default(), Some(id.node), now)
+                let (rows, listed_in) = (rows(&it.reply, ShardInfo::parse).unwrap_or_default(), link.cluster_id);
+                self.learn_shards(rows, Some(id.node), listed_in, now)
             }
             (Awaited::Revocation(number), Ok(_)) => {
                 link.ticket.iter().for_each(|own| self.revocations.confirm(&own.issuer, number))
@@ -454,12 +458,12 @@ impl Router {
     pub(crate) fn learn_from_seed(&mut self, map: &Map, now: Instant) {
         if self.map.cluster.accept(&map.ids).is_ok() {
             self.map.learn_nodes(map.nodes());
-            self.learn_shards(map.shards(), None, now);
+            self.learn_shards(map.shards(), None, map.ids.last().copied(), now);
         }
     }
 
-    fn learn_shards(&mut self, rows: Vec<ShardInfo>, from: Option<NodeId>, now: Instant) {
-        self.learn_new_shards(&rows, from, now);
+    fn learn_shards(&mut self, rows: Vec<ShardInfo>, from: Option<NodeId>, listed_in: Option<u64>, now: Instant) {
+        self.learn_slots(&rows, from, listed_in, now);
         let shards = self.map.shard_count() as u32;
         for info in rows.into_iter().filter(|info| info.shard < shards) {
             let shard = info.shard;

@@ -133,7 +133,7 @@ pub(super) struct ShardQueue {
     /// The backoff, and the leader whose refusals caused the backoff.
     backoff: (Backoff, Option<NodeId>),
     pub(super) order: Order,
-    /// Whether sending is paused, because the shard [has been split](super::growth).
+    /// Whether sending is paused, because the shard's [slots have changed](super::growth).
     pub(super) awaits_growth: bool,
 }
 
@@ -165,22 +165,24 @@ impl ShardQueue {
         }
     }
 
-    /// A refusal from before the split may still stand for a new shard's slots.
-    pub(super) fn of_new_shard() -> Self {
-        Self { must_resume: true, ..Self::new() }
-    }
-
-    /// Moves the calls of queue `from` whose slots now belong to new shards, and reports each such shard to `gains`. No call
-    /// may be in flight.
+    /// Moves the calls of the queues `from` to the shards that have their `slots`, and reports each such shard to `gains`. No
+    /// call may be in flight, and any other queue that gains a slot must be empty.
     #[expect(clippy::ptr_arg, reason = "a `QueueId` indexes only a `Vec`")]
-    pub(super) fn share_out(queues: &mut Vec<Self>, from: QueueId, slots: &SlotMap, mut gains: impl FnMut(u32)) {
-        let (old, queue_of) = (&mut queues[from], |slot| QueueId::new(slots.shard_of(slot), from.kind()));
-        let (unsent, given_up, order) = (take(&mut old.unsent), take(&mut old.given_up), take(&mut old.order));
-        (old.memory_bytes, old.early, old.last_deadline) = Default::default();
+    pub(super) fn share_out(queues: &mut Vec<Self>, from: &[QueueId], slots: &SlotMap, mut gains: impl FnMut(u32)) {
+        let (mut unsent, mut given_up, mut orders) = (Vec::new(), Vec::new(), Vec::new());
+        for &id in from {
+            let old = &mut queues[id];
+            unsent.extend(take(&mut old.unsent));
+            given_up.append(&mut old.given_up);
+            orders.push((id.kind(), take(&mut old.order)));
+            (old.memory_bytes, old.early, old.last_deadline) = Default::default();
+        }
+        unsent.sort_by_key(|call| call.number);
+        given_up.sort_by_key(|(_, call, _)| call.number);
         let mut rehome = |call: Call| {
-            let id = queue_of(call.request.slot);
-            gains(id.shard());
-            (id, Call { shard: id.shard(), ..call })
+            let call = Call { shard: slots.shard_of(call.request.slot), ..call };
+            gains(call.shard);
+            (QueueId::of(&call), call)
         };
         unsent.into_iter().map(&mut rehome).for_each(|(id, call)| queues[id].join(call, usize::MAX));
         for (until, call, cause) in given_up {
@@ -189,8 +191,14 @@ impl ShardQueue {
             queues[id].order.add(&call);
             queues[id].given_up.push((until, call, cause));
         }
-        order.dropped.into_iter().for_each(|place| _ = queues[queue_of(place.0)].order.dropped.insert(place));
-        order.pinned.into_iter().for_each(|(slot, last)| _ = queues[queue_of(slot)].order.pinned.insert(slot, last));
+        for (kind, order) in orders {
+            let queue_of = |slot| QueueId::new(slots.shard_of(slot), kind);
+            order.dropped.into_iter().for_each(|place| _ = queues[queue_of(place.0)].order.dropped.insert(place));
+            order
+                .pinned
+                .into_iter()
+                .for_each(|(slot, last)| _ = queues[queue_of(slot)].order.pinned.insert(slot, last));
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -272,7 +272,7 @@ pub(super) mod tests {
         let in_flight = router.queues[old].next_to_send().unwrap();
         let request = Request::new(&[b"GET", edkv_wire::key_in(&(0..=99)).as_bytes()], Shape::Any, Access::Read);
         router.submit(Call::new(request, 0, now + TICK, oneshot::channel().0, None), now);
-        router.learn_shards(rows.clone(), None, now);
+        router.learn_shards(rows.clone(), None, None, now);
         assert_eq!((router.map.shard_count(), router.map.slots.shard_of(0)), (2, 0));
         assert!(!router.queues[old].can_send());
 
@@ -282,6 +282,25 @@ pub(super) mod tests {
         assert_eq!([0, 100, 16_383].map(|slot| router.map.slots.shard_of(slot)), [2, 0, 1]);
         assert!(router.map.shards().iter().map(|row| &row.slots).eq(rows.iter().map(|row| &row.slots)));
         assert!(!router.is_in_doubt(2, now));
+    }
+
+    #[test]
+    fn only_a_list_under_a_new_id_undoes_a_split_and_the_calls_of_both_halves_then_keep_their_order() {
+        let now = Instant::now();
+        let mut router = with_a_get_for_each(2, now);
+        let request = Request::new(&[b"GET", edkv_wire::key_in(&(0..=99)).as_bytes()], Shape::Any, Access::Read);
+        router.submit(Call::new(request, 0, now + TICK, oneshot::channel().0, None), now);
+        let whole = vec![ShardInfo { slots: 0..=16_383, ..router.map.shards().remove(0) }];
+        router.learn_shards(whole.clone(), None, None, now);
+        router.accept_ids(&[7]).unwrap();
+        router.learn_shards(whole.clone(), None, None, now);
+        assert!(router.map.shard_count() == 2 && router.may_misnumber());
+
+        router.learn_shards(whole, None, Some(7), now);
+        assert!(router.map.shards().len() == 1 && !router.may_misnumber());
+        let queue = &mut router.queues[QueueId::new(0, CallKind::Immediate)];
+        let calls = std::iter::from_fn(|| queue.next_to_send()).map(|call| (call.shard, call.number));
+        assert_eq!(Vec::from_iter(calls), [(0, 1), (0, 2), (0, 3)]);
     }
 
     /// A router in which each shard has its own node and one queued get.
@@ -438,7 +457,7 @@ pub(super) mod tests {
             router.tick(now + FAILOVER);
             let (leader, replicas) = (leader.map(String::from), vec!["n0".into(), "n1".into()]);
             let row = ShardInfo { leader, replicas, ..router.map.shards().remove(0) };
-            router.learn_shards(vec![row], Some(replica.node), now + FAILOVER);
+            router.learn_shards(vec![row], Some(replica.node), None, now + FAILOVER);
             router.tick(now + FAILOVER + FULL_REFRESH_INTERVAL);
             router.take_need_for_seeds()
         };

@@ -135,7 +135,7 @@ impl Scope {
         }
 
         if let Some(last) = plan.shards.iter().map(|it| it.from.shard).max()
-            && last >= self.client.shard_count()
+            && !self.client.knows(last)
         {
             self.client.look_for(last, called_at).await?;
         }
