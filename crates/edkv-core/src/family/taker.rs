@@ -87,6 +87,10 @@ impl CensusTaker {
     /// Returns the letters to send, and when to call again. Also call after each change of the placement or of a leader.
     pub fn poll(&mut self, host: &impl Host, censuses: &Censuses) -> (Vec<(NodeId, Letter)>, Time) {
         let now = host.now().time;
+        // An answer that is under way may be a forgotten shard's. The queries that are woken join a new census.
+        if censuses.enter(host.placement().cluster_id) {
+            *self = Self::default();
+        }
         self.relatives.take_news(host).into_iter().for_each(|(shard, kin)| self.recount(host, kin, shard));
         loop {
             for (family, audience) in censuses.begin(|family| self.rounds.contains_key(&family)) {

@@ -114,7 +114,7 @@ impl Node for Context {
     }
 
     fn recent_counts(&self, family: Family) -> Counts {
-        self.host.cluster.errands.censuses.recent(family)
+        self.host.cluster.errands.censuses.recent(self.host.cluster.placement().cluster_id, family)
     }
 
     fn cluster_version(&self) -> edkv_wire::Version {

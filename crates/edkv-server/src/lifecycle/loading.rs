@@ -201,6 +201,7 @@ fn load_small_files(options: &Options, host: LocalHost, log: &Log, recovered: &R
     tokio::spawn(crate::peer::watch_own_clock(cluster));
     cluster.desk.set_disk_incarnation(recovered.incarnation);
     cluster.clock_record.load(host, &disk)?;
+    cluster.errands.censuses.load(&disk, &placement)?;
     cluster.detector.silences.load(&disk)
 }
 

@@ -69,6 +69,7 @@ pub(super) fn save_small_files(host: LocalHost, disk: &Reserve) -> io::Result<()
         .and(cluster.peer_clocks.save(disk, &placement))
         .and(cluster.heard_of.save(disk, &placement))
         .and(cluster.detector.silences.save(disk, &placement))
+        .and(cluster.errands.censuses.save(disk, &placement))
         .and(cluster.clock_record.save(host, disk))
 }
 

@@ -244,7 +244,7 @@ impl edkv_session::Node for Node {
     }
 
     fn recent_counts(&self, family: Family) -> Counts {
-        self.censuses.recent(family)
+        self.censuses.recent(self.placement().cluster_id, family)
     }
 
     fn cluster_version(&self) -> edkv_wire::Version {

@@ -45,29 +45,3 @@ fn a_sync_reports_no_loss_for_a_relative_that_was_down_before_its_mark() {
     };
     assert!(!is_lost(&mark_and_sync().unwrap()), "known issue: the sync reports a loss");
 }
-
-/// The relative's only failover is over before the whole cluster stops cleanly.
-#[test]
-#[should_panic(expected = "known issue: the sync reports a loss")]
-fn a_sync_reports_no_old_loss_of_a_relative_after_a_clean_restart() {
-    let mark_and_sync = || {
-        let (cluster, [key, ..]) = (start(Options { shards: 1, nodes_per_zone: 2, ..losing() })?, quarters());
-        split(&cluster, &["0"])?;
-        let of_child = await_no_shared_node(&cluster)?;
-        cluster.wait_for_leader(1)?.kill();
-        of_child.iter().for_each(|it| it.kill());
-        of_child.iter().try_for_each(|it| it.start()).and_then(|()| cluster.wait_ready())?;
-        cluster.stop_all()?;
-        let is_of_child = |node: &&edkv_lab::Node| of_child.iter().any(|it| it.id() == node.id());
-        cluster.nodes().iter().filter(|it| !is_of_child(it)).try_for_each(|it| it.start())?;
-        let mark =
-            wait_for("a mark", || receipt(&cluster.wait_for_leader(0)?.connect()?.call(&["ED.MARK", &key, "WHOLE"])?))?;
-        of_child.iter().try_for_each(|it| it.start()).and_then(|()| cluster.wait_ready())?;
-        wait_for("a verdict", || {
-            let reply = sync(&mut cluster.wait_for_leader(0)?.connect()?, &key, &mark)?;
-            anyhow::ensure!(!matches!(&reply, Reply::Error(error) if error.is_refusal()), "{reply:?}");
-            Ok(reply)
-        })
-    };
-    assert!(!is_lost(&mark_and_sync().unwrap()), "known issue: the sync reports a loss");
-}

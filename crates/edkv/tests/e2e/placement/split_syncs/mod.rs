@@ -5,6 +5,7 @@ mod fixed_keys;
 mod known_issues;
 mod old_clients;
 mod prefixes;
+mod restarts;
 
 use anyhow::{Context, Result, bail};
 use edkv_client::{Client, Error, Receipt};
