@@ -4,6 +4,7 @@ use super::*;
 
 /// The relative's only failover is over before the whole cluster stops cleanly.
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_sync_reports_no_old_loss_of_a_relative_after_a_clean_restart() -> Result<()> {
     let (cluster, [key, ..]) = (start(Options { shards: 1, nodes_per_zone: 2, ..losing() })?, quarters());
     let mark =
