@@ -85,6 +85,7 @@ mod tests {
             Placement::initial(&format!("name = 't'\nshards = 2\nreplicas = 1\n{node}").parse().unwrap());
         let first = History::of(placement.first_id(), 1);
         placement.shards.iter_mut().for_each(|it| it.history = first);
+        placement.cluster_version = Version::FOURTH;
         placement
     }
 
