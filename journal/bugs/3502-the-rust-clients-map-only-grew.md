@@ -11,6 +11,6 @@ A recovery forgot shard 2, and a later split gave that number to other slots. A 
 The queues of the changed shards drain first, as at a split, and their calls are merged in order. Until then, syncs and fate queries wait.
 A client whose connections outlive the recovery may not hear of the new id. So it also asks when another shard of its map answers for a key, which no split explains.
 
-**The tests** are `a_running_client_syncs_a_shard_whose_number_has_gone_to_other_slots` and `only_a_list_under_a_new_id_undoes_a_split_and_the_calls_of_both_halves_then_keep_their_order`.
+**The tests** are `a_running_client_syncs_a_shard_whose_number_has_gone_to_other_slots` and `only_a_list_under_a_new_id_undoes_a_split_and_the_calls_of_both_halves_then_keep_their_order`. The first fails without the fix.
 
 **The cost.** After each recovery or promotion, each client fetches one list of shards, and its first sync may wait for that.
