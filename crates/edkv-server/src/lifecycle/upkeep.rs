@@ -85,6 +85,7 @@ fn try_to_save_small_files(host: LocalHost, disk: &Reserve) -> io::Result<()> {
         .and(cluster.peer_clocks.save(disk, &placement))
         .and(cluster.heard_of.save(disk, &placement))
         .and(cluster.detector.silences.save(disk, &placement))
+        .and(cluster.errands.censuses.save(disk, &placement))
         .and(cluster.clock_record.save(host, disk))
 }
 
