@@ -639,10 +639,14 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3300 [What the garbage thread freed was not reused](3300-what-the-garbage-thread-freed-was-not-reused.md)
 - 3301 [Small huge pages came unasked](3301-small-huge-pages-came-unasked.md)
 - 3302 [Connections kept their share beside fragmentation](3302-connections-kept-their-share-beside-fragmentation.md)
-- 3303 [A forgotten shard's number was given out again](3303-a-forgotten-shards-number-was-given-out-again.md): open.
+- 3303 [A forgotten shard's number was given out again](3303-a-forgotten-shards-number-was-given-out-again.md): fixed in 3500.
 - 3320 [An idle node kept its checkpoints' buffer](3320-an-idle-node-kept-its-checkpoints-buffer.md)
 - 3321 [A tiny node counted its own code against its keys](3321-a-tiny-node-counted-its-code-against-its-keys.md)
 - 3006 [A large hash was refused while it fitted](3006-a-large-hash-was-refused-while-it-fitted.md): not explained.
 - 3351 [An empty standby was promoted while its import attached](3351-an-empty-standby-was-promoted-while-its-import-attached.md)
 - 3402 [Turns at the memory went unused](3402-turns-at-the-memory-went-unused.md)
 - 3460 [A check was smaller than the message that blocked the link](3460-a-check-was-smaller-than-what-blocked-the-link.md): open.
+- 3500 [A forgotten shard's receipt was confirmed](3500-a-forgotten-shards-receipt-was-confirmed.md)
+- 3501 [Half a shard passed for a whole backup](3501-half-a-shard-passed-for-a-whole-backup.md)
+- 3502 [The Rust client's map only grew](3502-the-rust-clients-map-only-grew.md)
+- 3503 [A restart forgot the relatives' cuts](3503-a-restart-forgot-the-relatives-cuts.md)
