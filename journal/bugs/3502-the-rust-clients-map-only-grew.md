@@ -13,4 +13,6 @@ A client whose connections outlive the recovery may not hear of the new id. So i
 
 **The tests** are `a_running_client_syncs_a_shard_whose_number_has_gone_to_other_slots` and `only_a_list_under_a_new_id_undoes_a_split_and_the_calls_of_both_halves_then_keep_their_order`. The first fails without the fix.
 
+The Python client follows the same rule. Its two tests, in `test_recoveries.py`, fail without it.
+
 **The cost.** After each recovery or promotion, each client fetches one list of shards, and its first sync may wait for that.

@@ -219,7 +219,7 @@ class News(unittest.TestCase):
             pipeline.put(KEYS[1], value)
         with (
             suppress(InterruptedError),
-            striking(step, lambda: inner._map._learn(described, {}), threading.Event()) as has_struck,
+            striking(step, lambda: inner._map._learn(described, {}, 0xF), threading.Event()) as has_struck,
         ):
             pipeline.execute()
         return leaders if has_struck.is_set() else None

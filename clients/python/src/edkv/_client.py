@@ -90,7 +90,7 @@ class AsyncClient(WriteCommands, Pipelines):
         self._seeds, self._suspect_after, self._dial = seeds, suspect_after, dial
         self._cluster = cluster = Cluster(cluster_id)
         self._pool = Pool(runtime, cluster, reply_timeout, suspect_after, login, tls_ca)
-        self._map = Map(runtime, seeds, self._pool, suspect_after, dial)
+        self._map = Map(runtime, seeds, self._pool, cluster, suspect_after, dial)
         self._router = Router(runtime, self._map, self._pool, cluster, timeout, reply_timeout, dial)
         self._replica_router = ReplicaRouter(runtime, self._map, self._pool, dial)
         self._timeout, self._longest_call = timeout, timeout + reply_timeout
@@ -230,8 +230,9 @@ class AsyncClient(WriteCommands, Pipelines):
         return self._map.slots().keys[shard]
 
     async def _find_shards(self, receipts: Iterable[Receipt]) -> None:
-        """Looks for any of the receipts' shards that the map lacks, since a split may have made them."""
-        if (last := max((it.shard for it in receipts), default=0)) >= self.shard_count:
+        """Looks for any of the receipts' shards that the map lacks, or has from before a recovery."""
+        last = max((it.shard for it in receipts), default=None)
+        if last is not None and not self._map.knows(last):
             await look_for(self, last)
 
     def _mark_call(self, key: Data) -> Call[Receipt]:

@@ -50,6 +50,10 @@ class Cluster:
         self._histories.add(receipt.history)
         return True
 
+    def forget_histories_of(self, shard: int) -> None:
+        """Call when `shard` has become the number of a new shard, which may be of the first history."""
+        self._recovered.discard(shard)
+
     def is_replaced(self, receipt: Receipt, is_mark_or_sync: bool) -> bool:
         """Notes the receipt of an answer, and returns whether its history is over. This covers the time until the
         client has the recovery's id, and recoveries from before there were lists of ids. A mark's or a sync's history

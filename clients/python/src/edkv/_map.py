@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
+from ._cluster import Cluster
 from ._errors import Unavailable
 from ._lock import SHARED
 from ._pool import GiveUp, Pool, Unanswered
@@ -44,12 +45,23 @@ class Shard:
 
 class Map:
     def __init__(
-        self, runtime: Runtime, seeds: Sequence[str], pool: Pool, suspect_after: float, dial: Callable[[str], str]
+        self,
+        runtime: Runtime,
+        seeds: Sequence[str],
+        pool: Pool,
+        cluster: Cluster,
+        suspect_after: float,
+        dial: Callable[[str], str],
     ) -> None:
         self._runtime, self._seeds, self._pool, self._dial = runtime, seeds, pool, dial
         self.time_limit = DEPOSED_TIMEOUT_FACTOR * suspect_after
         self.shards: list[Shard] = []
+        """By number. It never shrinks, since a call may still name a shard that a recovery has forgotten."""
         self._slots: SlotMap | None = None
+        self._cluster, self._listed_in = cluster, cluster.id
+        """The cluster's id when the slots were listed. Under one id the map only grows, so a shorter list is merely old.
+        A recovery may undo a split, and a later split may give the number to other slots.
+        """
         self._addresses: dict[bytes, str] = {}
         self._replica_addresses: dict[tuple[str, str], str] = {}
         """By each node's zone and client address."""
@@ -75,10 +87,12 @@ class Map:
 
         async def ask(seed: str) -> None:
             try:
+                asked_in = self._cluster.id
                 described = list((await self._describe(seed, None, is_loaded, math.inf)).values())
                 with SHARED:
                     if not self.shards:
                         self._slots, self.shards = SlotMap([shard.slots for shard in described]), described
+                        self._listed_in = asked_in
             except (Unanswered, ValueError) as error:
                 failures.append(str(error))
 
@@ -112,6 +126,10 @@ class Map:
     def shard_count(self) -> int:
         return len(self.slots().ranges)
 
+    def knows(self, shard: int) -> bool:
+        """Whether the map has `shard`, and no recovery can have given that number to other slots."""
+        return self._listed_in == self._cluster.id and shard < self.shard_count()
+
     def slots(self) -> SlotMap:
         if self._slots is None:
             raise RuntimeError("the client is not connected: use `async with AsyncClient(...)`, or await the client")
@@ -137,16 +155,18 @@ class Map:
             await self._learn_from(node, None, {}, until)
 
     async def hear_from_new_shard(self, node: str, until: float) -> None:
+        """Call when `node` has answered for a shard that the map has not, or has with other slots."""
         if self._claim_full_refresh(REFRESH_INTERVAL):
+            await self.ask_ids(node, until)
             await self._learn_from(node, None, {}, until)
 
     async def find(self, shard: int, until: float) -> bool:
-        """Fetches the whole map until it has `shard`. Returns False if the time `until` comes first."""
-        while self.shard_count() <= shard:
+        """Fetches the whole map until it `knows` `shard`. Returns False if the time `until` comes first."""
+        while not self.knows(shard):
             if time.monotonic() >= until:
                 return False
             await self._learn_from(random.choice(list(self._addresses.values())), None, {}, until)
-            if self.shard_count() <= shard:
+            if not self.knows(shard):
                 await self._runtime.sleep(REFRESH_INTERVAL)
         return True
 
@@ -198,7 +218,8 @@ class Map:
 
         async def ask(seed: str) -> None:
             with suppress(Unanswered):
-                self._learn(await self._describe(seed, None, self._is_too_long, until), doubted)
+                asked_in = self._cluster.id
+                self._learn(await self._describe(seed, None, self._is_too_long, until), doubted, asked_in)
 
         await self._runtime.in_parallel(ask, seeds)
 
@@ -221,6 +242,7 @@ class Map:
         """
         if time.monotonic() >= until:
             return False
+        asked_in = self._cluster.id
         try:
             described = await self._describe(self._dial(node), shards, self._is_too_long, until)
         except Unanswered:
@@ -233,13 +255,14 @@ class Map:
                 self._confirmed_leaders[number] = (node, heard.leader)
             elif node in self._confirmed_leaders.get(number, ())[:1]:
                 self._confirmed_leaders.pop(number, None)
-        self._learn(described, doubted)
+        self._learn(described, doubted, asked_in)
         return bool(described)
 
-    def _learn(self, described: Mapping[int, Shard], doubted: Mapping[int, str | None]) -> None:
+    def _learn(self, described: Mapping[int, Shard], doubted: Mapping[int, str | None], asked_in: int | None) -> None:
+        """The node that has `described` the shards knows the id `asked_in`."""
         with SHARED:
-            if len(described) > self.shard_count():
-                self._grow(described)
+            if asked_in == self._cluster.id and (asked_in != self._listed_in or len(described) > self.shard_count()):
+                self._take_slots(described, asked_in)
             for number in described.keys() & range(len(self.shards)):
                 known, heard = self.shards[number], described[number]
                 is_doubted = number in doubted and known.leader == doubted[number]
@@ -248,14 +271,17 @@ class Map:
                 elif heard.epoch == known.epoch and heard.replicas != known.replicas:
                     self.shards[number] = replace(known, replicas=heard.replicas)
 
-    def _grow(self, described: Mapping[int, Shard]) -> None:
-        """Takes on the shards that a full list adds. The shards come first, since threads read both without a lock."""
+    def _take_slots(self, described: Mapping[int, Shard], listed_in: int | None) -> None:
+        """Takes the slots of a full list. The shards come first, since threads read both without a lock."""
         with suppress(KeyError, ValueError):
             listed = [described[number] for number in range(len(described))]
-            slots = SlotMap([shard.slots for shard in listed])
-            known = len(self.shards)
-            self.shards[known : len(listed)] = listed[known:]
-            self._slots = slots
+            slots, known = SlotMap([shard.slots for shard in listed]), self.slots().ranges
+            for number, shard in enumerate(listed):
+                # No split changes a shard's first slot.
+                if number >= len(known) or known[number].start != shard.slots.start:
+                    self.shards[number : number + 1] = [shard]
+                    self._cluster.forget_histories_of(number)
+            self._slots, self._listed_in = slots, listed_in
 
     async def _describe(
         self, address: str, shards: Sequence[int] | None, give_up: GiveUp, until: float

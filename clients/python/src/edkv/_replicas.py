@@ -38,7 +38,9 @@ class ReplicaRouter:
         call.shard = slots.shard_of(call.key)
         address = self._map.replica_address(call.shard, zone)
         # With a map that is older than a split, the client cannot tell which receipt is this key's.
-        if address is None or any(it.shard >= len(slots.ranges) for it in after.values()):
+        if address is None or not all(
+            it.shard < len(slots.ranges) and self._map.knows(it.shard) for it in after.values()
+        ):
             return False
         own = next((it for it in after.values() if it.shard == call.shard), None)
         first: list[Args] = [("ED.AFTER", str(own))] if own else []

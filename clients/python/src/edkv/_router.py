@@ -265,7 +265,7 @@ class Router:
                 self._map.note_served(call.shard)
             if receipt and self._cluster.is_news(receipt):
                 await self._map.ask_ids(leader, attempt.until)
-            if receipt and receipt.shard >= len(self._map.shards):
+            if receipt and (receipt.shard != call.shard or not self._map.knows(receipt.shard)):
                 await self._map.hear_from_new_shard(leader, attempt.until)
         if attempt.in_order and any(call.is_pending() for call in calls):
             _fail_overtaken(calls)
