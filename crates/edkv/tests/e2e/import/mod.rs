@@ -79,6 +79,13 @@ impl Import {
     }
 }
 
+/// A test that fails may never have looked at what the import said.
+impl Drop for Import {
+    fn drop(&mut self) {
+        eprintln!("--- the import said:\n{:.20000}", self.stderr().unwrap_or_default());
+    }
+}
+
 impl Ended {
     #[track_caller]
     fn says(&self, words: &str) {

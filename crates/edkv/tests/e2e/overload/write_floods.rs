@@ -1,4 +1,6 @@
 //! While clients write as fast as the cluster takes their writes, followers catch up and leaders can be transferred.
+//!
+//! Flow control scales its times by the lease, so these tests use the default lease.
 
 use std::process::Output;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -10,18 +12,13 @@ use edkv_lab::{Cluster, Flushes, LinkLimit, Options, Threads};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard};
 
-use crate::support::{EDKV, Process, Records, Router, losing, ok, start, wait_until};
+use crate::support::{Process, Records, Router, losing, ok, start, usual, wait_until};
 
 const CONNECTIONS_FOR_EACH_SHARD: u32 = 2;
 /// The size of the requests that a connection sends before it reads the replies.
 const PIPELINE_BYTES: usize = 256 << 10;
 /// The size of the values that a connection overwrites again and again.
 const DATA_BYTES: usize = 4 << 20;
-
-/// Flow control scales its times by the lease, so these tests use the default lease.
-fn options() -> Options {
-    Options { shards: 6, repair_after: None, ..Options::new(EDKV) }
-}
 
 struct Flood<'a> {
     cluster: &'a Cluster,
@@ -98,7 +95,7 @@ fn limit_links(cluster: &Cluster, links: &[(&str, &str, u64)]) {
 
 /// Kills each node in turn, for longer than the leaders keep their logs in memory.
 fn restart_each_node(value_bytes: usize) -> Result<()> {
-    let (cluster, records) = (start(options())?, Records::small(0..200));
+    let (cluster, records) = (start(usual())?, Records::small(0..200));
     Router::new(&cluster).save(&records)?;
     Flood::during(&cluster, value_bytes, |flood| {
         cluster.nodes().iter().try_for_each(|node| {
@@ -126,7 +123,7 @@ fn a_restarted_follower_catches_up_in_a_flood_of_large_values() -> Result<()> {
 /// One shard, led by `a0`, whose followers' flushes take so many milliseconds. A follower is sent at most 2 MiB beyond
 /// what it has flushed, so those times set the followers' speeds on any machine.
 fn with_slow_followers(flushes: [u64; 2]) -> Result<Cluster> {
-    let cluster = start(Options { shards: 1, leader_zones: vec!["a".to_owned()], ..options() })?;
+    let cluster = start(Options { shards: 1, leader_zones: vec!["a".to_owned()], ..usual() })?;
     for (node, millis) in ["b0", "c0"].into_iter().zip(flushes) {
         cluster.node(node).set_flushes(Flushes::Slow(Duration::from_millis(millis)))?;
     }
@@ -170,7 +167,7 @@ fn a_follower_that_is_far_slower_is_left_behind_by_a_flood() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn shards_go_to_a_new_home_while_a_flood_fills_every_link() -> Result<()> {
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..options() })?;
+    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..usual() })?;
     let pairs = [("a", "b"), ("a", "c"), ("b", "c")];
     pairs.into_iter().for_each(|(one, other)| limit_links(&cluster, &[(one, other, 5), (other, one, 5)]));
     let marks = Router::new(&cluster).mark_all()?;
