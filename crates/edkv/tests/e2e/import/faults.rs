@@ -398,16 +398,10 @@ fn a_slot_that_is_taken_from_a_master_without_its_knowledge_fails_the_import() -
     Ok(())
 }
 
-/// Adds a master with no slots, and waits until the first and the last master know it. Also returns its id.
+/// Adds a master with no slots. Also returns its id.
 fn add_master(cluster: &Cluster, redis: &Redis) -> Result<(Server, String)> {
-    let new = Server::start(cluster, REDIS, 9, &["--cluster-enabled", "yes", "--cluster-node-timeout", "60000"])?;
-    let (first, last, id) = (&redis.servers[0], redis.owner(b"a"), new.text(&["CLUSTER", "MYID"])?);
-    first.call(&["CLUSTER", "MEET", &new.address.ip().to_string(), &new.address.port().to_string()])?;
-    wait_until("the new master to be known", || {
-        let knows = |server: &Server| server.text(&["CLUSTER", "NODES"]).is_ok_and(|nodes| nodes.contains(&id));
-        Ok(knows(first) && knows(last) && new.text(&["CLUSTER", "INFO"])?.contains("cluster_state:ok"))
-    })?;
-    Ok((new, id))
+    let new = redis.add_node(cluster, REDIS, &[])?;
+    new.text(&["CLUSTER", "MYID"]).map(|id| (new, id))
 }
 
 #[test]

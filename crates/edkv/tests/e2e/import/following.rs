@@ -135,23 +135,17 @@ fn check_same(cluster: &Cluster, redis: &Redis) -> Result<()> {
     wait_until("edkv to have no other key", || Ok(key_count(cluster)? == keys.len()))
 }
 
-fn replica_of(master: &Server, cluster: &Cluster, program: &str, flags: &[&str]) -> Result<Server> {
-    let replica = Server::start(cluster, program, 9, &[&NO_DELAY, flags].concat())?;
-    let [ip, port] = [master.address.ip().to_string(), master.address.port().to_string()];
-    if flags.is_empty() {
-        replica.call(&["REPLICAOF", &ip, &port])?;
-    } else {
-        replica.call(&["CLUSTER", "MEET", &ip, &port])?;
-        wait_for("the master", || replica.call(&["CLUSTER", "REPLICATE", &master.text(&["CLUSTER", "MYID"])?]))?;
-    }
-    wait_until("the replica", || Ok(replica.text(&["INFO"])?.contains("master_link_status:up"))).map(|()| replica)
+fn wait_until_linked(replica: &Server) -> Result<()> {
+    wait_until("the replica", || Ok(replica.text(&["INFO"])?.contains("master_link_status:up")))
 }
 
 fn follows_a_lone_server_through_failovers(program: &str) -> Result<()> {
     let cluster = standby(small())?;
     let mut redis = lone(&cluster, program)?;
-    let replica = replica_of(&redis.servers[0], &cluster, program, &[])?;
-    Load::on(&[redis.servers[0].address, replica.address], |load| {
+    let (master, replica) = (redis.servers[0].address, Server::start(&cluster, program, 9, &NO_DELAY)?);
+    replica.call(&["REPLICAOF", &master.ip().to_string(), &master.port().to_string()])?;
+    wait_until_linked(&replica)?;
+    Load::on(&[master, replica.address], |load| {
         let import = follow(&cluster, &redis, &[])?;
         load.goes_on()?;
         redis.servers[0].call(&["FLUSHALL"])?;
@@ -207,8 +201,9 @@ fn follows_a_cluster_through_resharding_and_a_failover(program: &str) -> Result<
     let cluster = standby(small())?;
     let mut redis = Redis::cluster(&cluster, program, &NO_DELAY)?;
     redis.populate(100)?;
-    let flags = ["--cluster-enabled", "yes", "--cluster-node-timeout", "60000"];
-    let replica = replica_of(&redis.servers[0], &cluster, program, &flags)?;
+    let replica = redis.add_node(&cluster, program, &NO_DELAY)?;
+    replica.call(&["CLUSTER", "REPLICATE", &redis.servers[0].text(&["CLUSTER", "MYID"])?])?;
+    wait_until_linked(&replica)?;
     let addresses = Vec::from_iter(redis.servers.iter().chain([&replica]).map(|it| it.address));
     Load::on(&addresses, |load| {
         let import = follow(&cluster, &redis, &[])?;

@@ -16,6 +16,7 @@ pub(super) const REDIS: &str = "redis-server";
 pub(crate) const VALKEY: &str = "valkey-server";
 /// The lab's nodes use higher ports, and the cluster bus is at 10,000 more than this.
 const FIRST_PORT: u16 = 9000;
+const IN_A_CLUSTER: [&str; 4] = ["--cluster-enabled", "yes", "--cluster-node-timeout", "60000"];
 
 /// Removes the differences between two replies that mean the same.
 type Normalize = fn(Reply) -> Reply;
@@ -55,6 +56,23 @@ impl Server {
     pub(crate) fn text(&self, command: &[&str]) -> Result<String> {
         Ok(self.call(command)?.as_str().context("it is not text")?.to_owned())
     }
+
+    fn meet(&self, other: &Self) -> Result<()> {
+        self.call(&["CLUSTER", "MEET", &other.address.ip().to_string(), &other.address.port().to_string()]).map(drop)
+    }
+}
+
+/// Waits until each server knows the owner of every slot, and has a link to every other server. A node of a Redis cluster
+/// ignores a stranger, so one that only a dead master knew would never be heard again.
+fn wait_until_acquainted(servers: &[&Server]) -> Result<()> {
+    let knows_all = |server: &Server| {
+        let (nodes, info) = (server.text(&["CLUSTER", "NODES"])?, server.text(&["CLUSTER", "INFO"])?);
+        let is_linked = |row: &str| row.contains(" connected") && !row.contains("handshake");
+        let has_all = nodes.lines().count() == servers.len() && nodes.lines().all(is_linked);
+        ensure!(has_all && info.contains("cluster_state:ok"), "{} knows\n{nodes}", server.address);
+        Ok(())
+    };
+    wait_for("the Redis cluster", || servers.iter().copied().try_for_each(knows_all))
 }
 
 impl Redis {
@@ -64,22 +82,24 @@ impl Redis {
 
     pub(super) fn cluster(cluster: &Cluster, program: &str, flags: &[&str]) -> Result<Self> {
         const MASTERS: u16 = 4;
-        let flags = [&["--cluster-enabled", "yes", "--cluster-node-timeout", "60000"], flags].concat();
+        let flags = [&IN_A_CLUSTER, flags].concat();
         let mut servers = Vec::<Server>::new();
         for number in 0..MASTERS {
             let server = Server::start(cluster, program, number, &flags)?;
             let [first, last] = [number * (SLOTS / MASTERS), (number + 1) * (SLOTS / MASTERS) - 1];
             server.call(&["CLUSTER", "ADDSLOTSRANGE", &first.to_string(), &last.to_string()])?;
             server.call(&["CLUSTER", "SET-CONFIG-EPOCH", &(number + 1).to_string()])?;
-            for other in servers.iter().map(|other| other.address) {
-                server.call(&["CLUSTER", "MEET", &other.ip().to_string(), &other.port().to_string()])?;
-            }
+            servers.iter().try_for_each(|other| server.meet(other))?;
             servers.push(server);
         }
-        for server in &servers {
-            wait_until("the Redis cluster", || Ok(server.text(&["CLUSTER", "INFO"])?.contains("cluster_state:ok")))?;
-        }
-        Ok(Self { servers })
+        wait_until_acquainted(&Vec::from_iter(&servers)).map(|()| Self { servers })
+    }
+
+    /// Starts a node with no slots, and returns once it and every master know each other.
+    pub(super) fn add_node(&self, cluster: &Cluster, program: &str, flags: &[&str]) -> Result<Server> {
+        let new = Server::start(cluster, program, 9, &[&IN_A_CLUSTER, flags].concat())?;
+        self.servers.iter().try_for_each(|master| new.meet(master))?;
+        wait_until_acquainted(&Vec::from_iter(self.servers.iter().chain([&new]))).map(|()| new)
     }
 
     pub(super) fn owner(&self, key: &[u8]) -> &Server {
