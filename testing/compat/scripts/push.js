@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 import { createAdapter, createShardedAdapter } from "@socket.io/redis-adapter";
 import Redis from "ioredis";
@@ -31,15 +32,24 @@ async function until(condition) {
 const ioredis = (options) => new Redis.Cluster([`redis://${seed}`], { maxRedirections: 120, ...options }).on("error", log);
 const nodeRedis = (options) => createCluster({ rootNodes: [{ url: `redis://${seed}` }], ...options }).on("error", log).connect();
 
+// While ioredis has a dead master for a slot, it sends each command to a random one, and those that are redirected fall behind.
+async function learnLeaders(client) {
+  if (!(client instanceof Redis.Cluster)) return;
+  const readSlots = promisify(client.refreshSlotsCache).bind(client);
+  // The first call may only join a reading that began before the election.
+  await readSlots().then(() => readSlots());
+}
+
 // Two Socket.IO servers. What the first emits must reach a browser of the second.
 async function socketIo(adapt, client) {
-  const serve = async () => {
+  const serve = async (publisher) => {
     const http = createServer().listen(0, "127.0.0.1");
     await once(http, "listening");
-    const server = new Server(http, { adapter: adapt(await client(), await client()) });
+    const server = new Server(http, { adapter: adapt(publisher, await client()) });
     return server.on("connection", (socket) => socket.join("trip:7"));
   };
-  const [first, second] = [await serve(), await serve()];
+  const publisher = await client();
+  const [first, second] = [await serve(publisher), await serve(await client())];
   const browser = connect(`http://127.0.0.1:${second.server.httpServer.address().port}`);
 
   for (const phase of ["before", "after"]) {
@@ -49,6 +59,7 @@ async function socketIo(adapt, client) {
       browser.on(event, (payload) => heard.push(payload));
       // Messages are lost until the library has subscribed, or has done so again.
       await until(() => audience.emit(event, "probe") && heard.length > 0);
+      await learnLeaders(publisher);
       sent.forEach((number) => audience.emit(event, number));
       await until(() => sent.every((number) => heard.includes(number)));
       const numbers = heard.filter(Number.isInteger);
