@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use edkv_cluster::Window;
-use edkv_lab::{Cluster, Connection, Flushes, Options, PATIENCE, Threads};
+use edkv_lab::{Cluster, Connection, Flushes, Node, Options, PATIENCE, Threads};
 use edkv_wire::key_for_shard;
 use edkv_wire::resp::{Reply, encode_request};
 
@@ -40,6 +40,14 @@ pub(crate) fn figures(client: &mut Connection) -> Result<BTreeMap<String, f64>> 
         figures.extend(all.filter_map(|(name, value)| Some((name, value.parse::<f64>().ok()?))));
     }
     Ok(figures)
+}
+
+/// The errors that a node has given so far, all of which must be `LOADING`. Its start gives those if it takes a second.
+pub(crate) fn errors_of_the_start(node: &Node) -> Result<u32> {
+    let metrics = node.metrics()?;
+    let [all, loading] = ["", r#"{error="LOADING"}"#].map(|label| metrics.get(&format!("edkv_errors_total{label}")));
+    assert_eq!(all.unwrap_or(0.0), loading.unwrap_or(0.0));
+    Ok(loading.unwrap_or(0.0) as u32)
 }
 
 fn assert_figures(client: &mut Connection, expected: &[(&str, u32)]) -> Result<()> {
@@ -84,6 +92,7 @@ fn info_has_the_sections_that_are_asked_for() -> Result<()> {
 fn commands_errors_hits_and_keys_are_counted() -> Result<()> {
     let cluster = start(led_by_a0())?;
     let (mut leader, mut follower) = (cluster.node("a0").connect()?, cluster.node("b0").connect()?);
+    let all_errors = errors_of_the_start(cluster.node("a0"))? + 5;
     let puts = ["SET {k}1 v", "SET {k}2 v EX 900", "SET {k}3 v EX 900", "SET {k}3 v", "ED.SET {k}4 v DURABLE"];
     let reads = ["GET {k}1", "GET none", "MGET {k}1 {k}2 {k}9", "MULTI", "GET {k}2", "EXEC"];
     let errors = ["HGET {k}1 field", "INCR {k}1", "GET", "NONSENSE", "MGET a b"];
@@ -94,7 +103,7 @@ fn commands_errors_hits_and_keys_are_counted() -> Result<()> {
 
     let calls = [("cmdstat_set.calls", 4), ("cmdstat_get.calls", 3), ("cmdstat_ed.set.calls", 1)];
     let failures = [("cmdstat_incr.calls", 1), ("cmdstat_incr.failed_calls", 1), ("cmdstat_mget.rejected_calls", 1)];
-    let errors = [("errorstat_ERR.count", 3), ("errorstat_WRONGTYPE.count", 1), ("total_error_replies", 5)];
+    let errors = [("errorstat_ERR.count", 3), ("errorstat_WRONGTYPE.count", 1), ("total_error_replies", all_errors)];
     let keys = [("keyspace_hits", 5), ("keyspace_misses", 2), ("db0.keys", 4), ("db0.expires", 1)];
     assert_figures(&mut leader, &[&calls[..], &failures, &errors, &keys].concat())?;
     let redirected = [("cmdstat_set.calls", 0), ("cmdstat_set.rejected_calls", 1), ("errorstat_MOVED.count", 2)];
@@ -103,7 +112,7 @@ fn commands_errors_hits_and_keys_are_counted() -> Result<()> {
 
     let (a0, b0) = (cluster.node("a0"), cluster.node("b0"));
     assert_eq!(a0.metric(r#"edkv_commands_total{command="set"}"#)?, 4.0);
-    assert_eq!([a0.metric("edkv_errors_total")?, a0.metric("edkv_keyspace_hits_total")?], [5.0, 5.0]);
+    assert_eq!([a0.metric("edkv_errors_total")?, a0.metric("edkv_keyspace_hits_total")?], [all_errors.into(), 5.0]);
     assert_eq!(b0.metric(r#"edkv_errors_total{error="MOVED"}"#)?, 2.0);
     Ok(())
 }

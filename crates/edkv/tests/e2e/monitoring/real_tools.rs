@@ -9,7 +9,7 @@ use edkv_lab::{Cluster, Connection, Options, PATIENCE, wait_for};
 use serde_json::Value;
 
 use crate::libraries::redis_tools::{run, tool};
-use crate::monitoring::info::{call, figures, pipeline};
+use crate::monitoring::info::{call, errors_of_the_start, figures, pipeline};
 use crate::monitoring::metrics::MONITORING;
 use crate::support::{Process, Router, led_by_a0, single, small, start, wait_until};
 use crate::tools::dev::Site;
@@ -76,6 +76,7 @@ fn redis_cli_stat_shows_keys_memory_clients_and_requests() -> Result<()> {
 fn the_redis_exporter_shows_clients_commands_hits_and_memory() -> Result<()> {
     let (cluster, site) = (start(Options { secure: true, max_memory: Some(1 << 30), ..led_by_a0() })?, Site::new()?);
     let (node, secrets) = (cluster.node("a0"), cluster.secrets().expect("it is secure"));
+    let all_errors = f64::from(errors_of_the_start(node)? + 3);
     let mut clients = known_load(&cluster)?;
     let mut command = Command::new("prometheus-redis-exporter");
     command.env("REDIS_PASSWORD", std::fs::read_to_string(&secrets.password_file)?.trim());
@@ -117,7 +118,11 @@ fn the_redis_exporter_shows_clients_commands_hits_and_memory() -> Result<()> {
         assert!(range.contains(&get(series)?), "{series} is {}", get(series)?);
     }
     assert!(page.lines().filter(|line| line.starts_with("redis_connected_clients_details{")).count() > 1);
-    assert_eq!(figures(&mut clients[0])?["total_error_replies"], 3.0, "the exporter's own commands must succeed");
+    assert_eq!(
+        figures(&mut clients[0])?["total_error_replies"],
+        all_errors,
+        "the exporter's own commands must succeed"
+    );
     Ok(())
 }
 
@@ -129,6 +134,7 @@ fn hits_and_misses_are_counted_as_redis_counts_them() -> Result<()> {
     let _redis = spawn(command.args(["--bind", "127.0.0.1", "--save", "", "--port", &site.port.to_string()]))?;
     let redis = wait_for("Redis", || Connection::open(([127, 0, 0, 1], site.port).into(), PATIENCE))?;
     let mut servers = [redis, cluster.node("a0").connect()?];
+    let earlier_errors = f64::from(errors_of_the_start(cluster.node("a0"))?);
 
     let writes =
         "SET {k}s 1, INCR {k}s, APPEND {k}s 1, HSET {k}h f v, ZADD {k}z 1 m, GEOADD {k}g 1 1 m, EXPIRE {k}s 900";
@@ -143,7 +149,8 @@ fn hits_and_misses_are_counted_as_redis_counts_them() -> Result<()> {
             let figures = figures(server)?;
             Ok(["keyspace_hits", "keyspace_misses", "total_error_replies"].map(|name| figures[name]))
         });
-        assert_eq!(ours?, theirs?, "after {request}");
+        let [hits, misses, errors] = ours?;
+        assert_eq!([hits, misses, errors - earlier_errors], theirs?, "after {request}");
     }
     Ok(())
 }
