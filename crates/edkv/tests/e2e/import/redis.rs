@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_lab::{Cluster, Connection, PATIENCE, wait_for, wait_until};
+use edkv_lab::{Cluster, Connection, PATIENCE, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{SLOTS, slot};
 
