@@ -38,9 +38,10 @@ use crate::threads::{EventLoop, Slice};
 /// A directory of up to this size loads in a moment. So its callers wait for the replicas, but (below) not for long.
 const SMALL_DIRECTORY_BYTES: u64 = 64 << 20;
 const WAIT_FOR_SMALL_DIRECTORY: Duration = Duration::from_millis(750);
-/// How long the ports wait for the first news of a leader.
+/// How long the ports wait for a leader of each shard.
 const WAIT_FOR_LEADERS: Duration = Duration::from_millis(200);
-/// How often a loading node asks who leads, and (below) how many members it asks. ioredis is held for twice this time.
+/// How often a loading node asks who leads, and (below) how many members it asks, and as many leaders.
+/// ioredis is held for twice this time.
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const MEMBERS_ASKED: usize = 3;
 
@@ -96,11 +97,10 @@ impl Reception {
             if is_small {
                 sleep(WAIT_FOR_SMALL_DIRECTORY).await;
             }
-            let mut leaders = context.host.cluster.leader_changes.subscribe();
             if self.following.is_empty() {
                 self.following.spawn(follow_leaders(context.host.cluster));
             }
-            _ = timeout(WAIT_FOR_LEADERS, leaders.changed()).await;
+            _ = timeout(WAIT_FOR_LEADERS, await_leaders(context.host)).await;
             self.open(listeners);
             std::future::pending::<Infallible>().await
         };
@@ -133,14 +133,26 @@ fn is_small(directory: &Path) -> bool {
     files.filter_map(|file| Some(file.metadata().ok()?.len())).sum::<u64>() <= SMALL_DIRECTORY_BYTES
 }
 
+async fn await_leaders(host: LocalHost) {
+    while host.cluster.placement().slots.shards().any(|shard| host.leader_info(shard).1.is_none()) {
+        sleep(ASK_EVERY / 20).await;
+    }
+}
+
 async fn follow_leaders(cluster: &'static Cluster) -> Infallible {
     let (placement, mut rng) = (cluster.placement(), fastrand::Rng::with_seed(clock::entropy()));
-    let mut asking = JoinSet::new();
+    let (mut asking, mut ever_asked) = (JoinSet::new(), BTreeSet::new());
     loop {
         let others = placement.nodes.iter().filter(|node| node.number != cluster.me.number);
         // A member that was found dead must not count as dead for long after it has started again.
         let mut asked = cluster.closed_peers.lock().clone();
         asked.extend(rng.choose_multiple(others, MEMBERS_ASKED).iter().map(|node| NodeId(node.number)));
+        // This node names the leaders of its own shards only while they vouch for those.
+        let leaders =
+            placement.groups_on(cluster.me.number).filter_map(|shard| Some(cluster.leaders.of(shard)?.leader));
+        let leaders = BTreeSet::from_iter(leaders.filter(|&leader| leader != cluster.id()));
+        asked.extend(leaders.difference(&ever_asked).chain(rng.choose_multiple(leaders.iter(), MEMBERS_ASKED)));
+        ever_asked.extend(&asked);
         for member in asked.iter().filter_map(|id| placement.node(id.0)) {
             let member = member.clone();
             asking.spawn(async move { peer::ask_for_leaders(cluster, &member).await });

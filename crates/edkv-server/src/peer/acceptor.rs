@@ -48,7 +48,7 @@ pub(crate) async fn accept_peers(
         async move {
             let (queries, peer_threads, push_thread) = &*shared;
             let Ok(who) = tcp.peer_addr().map(Who::at) else { return };
-            match place.run(handshake::answer(host.cluster, queries, tcp)).await {
+            match place.run(handshake::answer(host, queries, tcp)).await {
                 Ok(Some((stream, Caller { worker: BACKUP_POINTS, .. }))) => {
                     drop(backup_points::answer_all(host, stream).await)
                 }

@@ -37,7 +37,7 @@ use super::lines::{read_line, refusal};
 use super::placement_query::{MemberQueries, OF_OTHER_CLUSTER, answer_query, refuse_foreign};
 use super::preamble::{Answered, HANDSHAKE_TIMEOUT, Preamble, accept, call, check_not_left_behind, check_versions};
 use crate::clock;
-use crate::state::Cluster;
+use crate::state::{Cluster, LocalHost};
 
 /// A node that gets this refusal shuts down, if the version that follows is later than its own.
 const REMOVED: &str = "the caller has been removed from the cluster, by placement ";
@@ -222,14 +222,15 @@ pub(super) fn details(cluster: &Cluster, worker: usize) -> String {
 
 /// The listener's side of the handshake. Returns `None` after answering a placement query, which ends the connection.
 pub(super) async fn answer(
-    cluster: &Cluster,
+    host: LocalHost,
     queries: &MemberQueries,
     tcp: TcpStream,
 ) -> io::Result<Option<(Stream, Caller)>> {
+    let cluster = host.cluster;
     let Preamble { mut stream, from, is_to_any, is_checked, versions, details, lines } =
         timeout(HANDSHAKE_TIMEOUT, accept(cluster, tcp)).await??;
     if is_to_any {
-        return answer_query(cluster, &mut stream, lines, &from, versions, &details).await.map(|()| None);
+        return answer_query(host, &mut stream, lines, &from, versions, &details).await.map(|()| None);
     }
     let Some((details, REVISION)) = details.rsplit_once(' ') else {
         let why =

@@ -7,7 +7,8 @@
 //! listener: welcome <its id and its placement>            or            refused: <why>
 //! ```
 //!
-//! With the word `leaders` after the cluster id, the answer is the leaders that the listener knows.
+//! With the word `leaders` after the cluster id, the answer is the leaders that the listener knows, for the shards that
+//! it [vouches](crate::state::Vouchers) for.
 //!
 //! Anybody with a certificate may answer at an address. So an answer counts under the id of that certificate, and
 //! [`edkv_core::bootstrap`] decides whose answers to believe.
@@ -122,7 +123,14 @@ async fn query_one(
 }
 
 /// Learns the leaders that `member` knows, or that its port is closed, for a node that does not gossip yet.
-pub(crate) async fn ask_for_leaders(cluster: &Cluster, member: &edkv_cluster::Node) -> io::Result<()> {
+pub(crate) async fn ask_for_leaders(cluster: &Cluster, member: &edkv_cluster::Node) {
+    let leaders = leaders_known_to(cluster, member).await.unwrap_or_default();
+    let shards = leaders.iter().map(|it| it.shard).filter(|&shard| cluster.holds(shard));
+    cluster.vouchers.note(NodeId(member.number), shards.collect());
+    leaders.into_iter().for_each(|leader| cluster.leaders.learn(leader));
+}
+
+async fn leaders_known_to(cluster: &Cluster, member: &edkv_cluster::Node) -> io::Result<Vec<LeaderInfo>> {
     let details = format!("{}{FOR_LEADERS}", cluster.placement().cluster_id);
     let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, ANY]);
     let asking = call(&member.peer, tls, cluster.versions(), names, &details);
@@ -132,9 +140,7 @@ pub(crate) async fn ask_for_leaders(cluster: &Cluster, member: &edkv_cluster::No
     if certified.is_some_and(|certified| certified != member.id) {
         return Err(refusal("it has another node's certificate".to_owned()));
     }
-    let leaders: Vec<LeaderInfo> = serde_json::from_str(welcome(&line)?)?;
-    leaders.into_iter().for_each(|leader| cluster.leaders.learn(leader));
-    Ok(())
+    Ok(serde_json::from_str(welcome(&line)?)?)
 }
 
 fn welcome(line: &str) -> io::Result<&str> {
@@ -142,14 +148,14 @@ fn welcome(line: &str) -> io::Result<&str> {
 }
 
 pub(super) async fn answer_query(
-    cluster: &Cluster,
+    host: LocalHost,
     stream: &mut Stream,
     lines: LineCheck,
     from: &str,
     versions: Versions,
     details: &str,
 ) -> io::Result<()> {
-    let placement = cluster.placement();
+    let (cluster, placement) = (host.cluster, host.cluster.placement());
     if let Some(id) = details.parse().ok().filter(|id| !placement.ids.contains(id)) {
         return lines.refuse(stream, refuse_foreign(cluster, from, id)).await;
     }
@@ -160,8 +166,11 @@ pub(super) async fn answer_query(
     }
     check_versions(cluster, stream, lines, versions).await?;
     if let Some(id) = details.strip_suffix(FOR_LEADERS) {
-        let leaders =
+        let mut leaders =
             if id.parse().ok() == Some(placement.cluster_id) { cluster.leaders.since(&mut 0) } else { Vec::new() };
+        let now = clock::now().time;
+        let guess = |shard| host.replicas.with_shard(shard, |it| it.replica().status().guess(now)).flatten();
+        leaders.retain(|it| it.leader != cluster.id() || guess(it.shard).is_none());
         return lines.send(stream, &format!("welcome {}", serde_json::to_string(&leaders)?)).await;
     }
     let answer =

@@ -73,6 +73,7 @@ pub(crate) struct Cluster {
     pub(crate) desk_work: Arc<Notify>,
     /// The peers that refused or closed the latest dial, as a dead process does. Most partitions are silent instead.
     pub(crate) closed_peers: Mutex<BTreeSet<NodeId>>,
+    pub(crate) vouchers: super::Vouchers,
     pub(crate) packets: PeerPackets,
     /// For each thread that has links, the peers that are known to run and yet do not answer it.
     pub(crate) broken_links: Mutex<BTreeMap<usize, Vec<NodeId>>>,
@@ -131,6 +132,7 @@ impl Cluster {
             desk_work,
             nursery: Arc::default(),
             closed_peers: Mutex::default(),
+            vouchers: super::Vouchers::default(),
             packets: PeerPackets::default(),
             broken_links: Mutex::default(),
             id_for_clients: Mutex::default(),
@@ -146,6 +148,12 @@ impl Cluster {
 
     pub(crate) fn id(&self) -> NodeId {
         NodeId(self.me.number)
+    }
+
+    /// Whether the placement gives this node a replica of `shard`.
+    pub(crate) fn holds(&self, shard: u32) -> bool {
+        let placement = self.placement();
+        placement.has_group(shard) && placement.group(shard).is_held_by(self.me.number)
     }
 
     pub(crate) fn placement(&self) -> Arc<Placement> {

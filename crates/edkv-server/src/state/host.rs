@@ -37,9 +37,16 @@ impl LocalHost {
             (Some((epoch, leader, term)), Some(heard)) if heard.epoch <= term || heard.leader == self.cluster.id() => {
                 (epoch.max(heard.epoch), leader)
             }
+            (None, Some(heard)) if self.awaits_voucher(heard.leader, shard) => (heard.epoch, None),
             (_, Some(heard)) => (heard.epoch, Some(heard.leader)),
             (local, None) => local.map(|(epoch, leader, _)| (epoch, leader)).unwrap_or_default(),
         }
+    }
+
+    /// Whether this node has yet to load its replica of `shard`, and `leader` has not [vouched](super::Vouchers) for that.
+    fn awaits_voucher(&self, leader: NodeId, shard: u32) -> bool {
+        let Self { cluster, replicas, .. } = self;
+        replicas.is_loading() && leader != cluster.id() && cluster.holds(shard) && !cluster.vouchers.has(leader, shard)
     }
 
     /// Where to send a Redis client for `shard`: to the leader, or else as the local replica guesses.

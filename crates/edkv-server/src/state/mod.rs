@@ -21,6 +21,7 @@ mod packets;
 mod replicas;
 mod shard_lock;
 mod slot_owners;
+mod vouchers;
 mod workers;
 
 pub(crate) use self::archive::{Archiving, Moments};
@@ -35,5 +36,6 @@ pub(crate) use self::log_queue::LogQueue;
 pub(crate) use self::packets::Packets;
 pub(crate) use self::replicas::{LockedShard, Replicas};
 pub(crate) use self::shard_lock::BRIEF_WAIT;
+pub(crate) use self::vouchers::Vouchers;
 pub use self::workers::MAX_WORKERS;
 pub(crate) use self::workers::Workers;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::{AdminOp, NodeEntry};
-use edkv_lab::{Cluster, Node, Options, State, Threads, wait_for};
+use edkv_lab::{Cluster, Flushes, Node, Options, State, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, META_GROUP, SLOTS, key_for_shard, slot};
 
@@ -119,6 +119,30 @@ fn a_leader_whose_followers_were_killed_sends_no_client_to_them() -> Result<()> 
     wait_until("a0 to say that the shard is down", || Ok(redirection(&cluster, leader)?.is_none()))?;
     let nodes = leader.connect()?.call(&["CLUSTER", "NODES"])?;
     assert!(nodes.as_str().is_some_and(|nodes| nodes.contains("myself,master")), "{:?}", nodes.as_str());
+    Ok(())
+}
+
+/// The leader has lost its majority with that follower, whether or not the two can still reach each other.
+#[test]
+fn a_follower_that_is_loading_sends_no_client_back_to_the_leader_that_names_it() -> Result<()> {
+    // Nodes a1, b1 and c1 hold no replica of the shard, and go on naming a0.
+    let cluster = start(Options { shards: 1, nodes_per_zone: 2, threads: Threads::Each(1), ..led_by_a0() })?;
+    let leader = cluster.node("a0");
+    cluster.change_network(|network| {
+        [("a0", "b0"), ("a0", "c0"), ("b0", "c0")].iter().for_each(|it| network.partition(it.0, it.1))
+    });
+    let named = wait_for("a0 to send clients on", || redirection(&cluster, leader)?.context("it does not"))?;
+    cluster.node(if named.id() == "b0" { "c0" } else { "b0" }).kill();
+    // Opening the log takes a flush.
+    named.set_flushes(Flushes::Hung)?;
+    for _ in ["apart", "healed"] {
+        named.kill();
+        named.start()?;
+        wait_until("the gossip to reach the follower", || Ok(named.shards()?[0].epoch > 0))?;
+        assert!(!holds_within(1, || Ok(redirection(&cluster, named)?.is_some())), "it sends clients back");
+        assert_eq!(redirection(&cluster, named)?.map(Node::id), None);
+        cluster.heal();
+    }
     Ok(())
 }
 
