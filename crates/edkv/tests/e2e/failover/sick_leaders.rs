@@ -167,7 +167,9 @@ fn a_leader_is_replaced_once_one_huge_entry_has_crawled_over_its_own_links() -> 
 
 #[test]
 fn a_leader_is_replaced_while_its_window_drains_over_links_that_are_only_fairly_narrow() -> Result<()> {
-    let cluster = cluster_of(3)?;
+    // The limit is for each connection. A second worker could send the entry again, and the link would be twice as wide.
+    let timing = Timing { lease: LEASE, ..led_by_a0().timing };
+    let cluster = start(Options { shards: 1, timing, threads: Threads::Each(1), ..led_by_a0() })?;
     let before = epoch(&cluster)?;
     // That is 1.5 MiB in five leases, so these would take 40 leases to cross.
     limit_links(&cluster, &["a0"], LinkLimit { bytes_per_second: Some(300 << 10), ..LinkLimit::default() });

@@ -565,7 +565,10 @@ fn two_refoundings_that_know_nothing_of_each_other_both_stop_until_the_operator_
 
 fn await_stops(cluster: &Cluster) -> Result<()> {
     wait_until("both clusters to stop", || {
-        Ok(cluster.nodes().iter().all(|it| it.data_dir().join("successor").exists()))
+        // A node stops its replicas after it has flushed that file.
+        let has_stopped =
+            |it: &Node| it.data_dir().join("successor").exists() && it.serving().is_ok_and(|it| it.is_empty());
+        Ok(cluster.nodes().iter().all(has_stopped))
     })
 }
 

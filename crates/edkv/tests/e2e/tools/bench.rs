@@ -101,15 +101,20 @@ fn searches_are_checked_while_drivers_move_and_expire() {
 }
 
 /// The client takes `command` for a write. A search that was sent that way seemed to overtake the refused moves.
+///
+/// Through so small a window the moves need 200 commits within their timeout, so the data is where no flush stalls.
 #[test]
 fn searches_fail_no_move_that_a_full_window_has_refused() {
-    let window = Window { entries: 5, ..Window::default() };
-    let cluster = start(Options { window, threads: Threads::Each(1), ..small() }).unwrap();
+    let (window, memory) = (Window { entries: 5, ..Window::default() }, dir_in_memory().unwrap());
+    let dir = Some(memory.path().to_owned());
+    let cluster = start(Options { window, dir, threads: Threads::Each(1), ..small() }).unwrap();
     let address = cluster.node("a0").addresses().client;
     let flags = "--keys 200 --puts 1000 --duration 1s --warm-up 0s --timeout 60s --dispatch --searches 500";
     let printed = bench(&format!("{flags} --addr {address}"));
     let figures = figures(&printed);
     assert_eq!((figures["edkv.wrong"], figures["edkv.misses"]), (0.0, 0.0), "{printed}");
+    let mut replicas = cluster.nodes().iter().flat_map(|node| node.status().unwrap().replicas);
+    assert!(replicas.any(|replica| replica.backpressure > 0), "no window was full");
 }
 
 /// The checker's geometry is its own, so Redis's answers must pass too.
