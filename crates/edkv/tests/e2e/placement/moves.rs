@@ -427,7 +427,9 @@ fn an_original_node_with_an_empty_disk_and_the_old_cluster_file_does_not_create_
     original.kill();
     original.wipe_disk()?;
     original.start()?;
-    // Until it has joined and loaded, the node has no status and runs no replica, and joining closes its connections.
+    // Until it has joined, the node runs no replica anyway, and joining closes its connections.
+    wait_for("a0 to join", || original.placement())?;
+    // A node that takes a second to load tells its placement meanwhile, but not its status.
     assert!(wait_for("a0 to load", || held(original))?.is_empty());
     assert!(is_refusal(&original.connect()?.call(&["SET", &key_for_shard(0, 6), "stray"])?));
     router.check(&records)
