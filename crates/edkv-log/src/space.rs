@@ -24,6 +24,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::options::LOG_PER_CHECKPOINT;
 use crate::reserve::Measurement;
 use crate::{Base, Group, Options, Position};
 
@@ -171,9 +172,12 @@ fn needed<'a>(groups: impl Iterator<Item = &'a GroupUse> + Clone) -> u64 {
 /// Deletes lower that figure before they free any file, and must not delay writers. So the ceiling falls from its
 /// `previous` value only as the `used` space does.
 fn ceiling(groups: &[GroupUse], options: Options, used: u64, previous: u64) -> u64 {
-    let sizes = groups.iter().map(|it| it.size.data.max(it.checkpoint));
+    let sizes = groups.iter().map(|it| it.size.data);
     let (data, largest) = (sizes.clone().sum::<u64>(), sizes.max().unwrap_or(0));
-    let usual = data / 2 * 7 + 7 * largest + options.least_budget(groups.len()) + 7 * options.segment_bytes;
+    // An increment adds to a checkpoint. So do uncommitted writes, but a disk that lags must not raise its own ceiling.
+    let checkpoints: u64 = groups.iter().map(|it| it.checkpoint.clamp(it.size.data, it.size.data * 3 / 2)).sum();
+    let slack = data / 2 + 7 * largest + 5 * options.segment_bytes;
+    let usual = checkpoints + LOG_PER_CHECKPOINT * data + options.least_budget(groups.len()) + slack;
     usual.max(previous.min(used + used / 8 + 2 * options.segment_bytes))
 }
 
@@ -254,7 +258,7 @@ impl<'a> Review<'a> {
             _ if is_freeing && self.is_overgrown() => 0,
             // A quarter, because each new byte is stored in both the log and the next checkpoint, and a review may lag
             // by one flush.
-            spare => (spare / 4).min(self.most_credit()).max(self.least_garbage()),
+            spare => (spare / 4).min(self.most_credit()).min(self.room_below_ceiling()).max(self.least_garbage()),
         };
         let is_stuck = is_stuck && !is_deleting;
         let (growth_bytes, usable) = if is_stuck { (0, self.room) } else { (self.growth(), self.headroom) };
@@ -311,6 +315,11 @@ impl<'a> Review<'a> {
         self.measured.used > self.ceiling && self.can_free_log()
     }
 
+    /// How much may be logged before the files are [overgrown](Self::is_overgrown).
+    fn room_below_ceiling(&self) -> u64 {
+        if self.can_free_log() { self.ceiling.saturating_sub(self.measured.used) } else { u64::MAX }
+    }
+
     /// No checkpoint frees a segment while the oldest records are of a group that cannot take one.
     fn can_free_log(&self) -> bool {
         let oldest = self.groups.iter().filter(|it| it.first_record.is_some()).min_by_key(|it| it.first_record);
@@ -319,8 +328,8 @@ impl<'a> Review<'a> {
 
     /// Spreads the room below the ceiling evenly over the checkpoints that are `paced` or under way.
     fn work_per_byte(&self, paced: &BTreeSet<Group>) -> f64 {
-        let room = self.ceiling.saturating_sub(self.measured.used);
-        if room > self.data / 2 + 3 * self.largest + 4 * self.segment || !self.can_free_log() {
+        let room = self.room_below_ceiling();
+        if room > self.data / 2 + 3 * self.largest + 2 * self.segment {
             return 0.0;
         }
         let owing = self.groups.iter().filter(|it| it.written.is_some() || paced.contains(&it.group));
@@ -484,5 +493,14 @@ mod tests {
         for size in (1..=40).map(|mebibytes| mebibytes << 20) {
             assert_eq!(is_full(0, size), is_full(size, 0), "{size}");
         }
+    }
+
+    #[test]
+    fn checkpoints_that_uncommitted_writes_have_swollen_keep_the_ceiling_within_the_documented_size() {
+        let (size, options) = (StateSize { data: 3 << 20, ..StateSize::default() }, Options::default());
+        let group =
+            GroupUse { group: 0, size, checkpoint: 3 * size.data, first_record: None, written: None, may_begin: true };
+        let documented = 6 * size.data * 7 / 2 + 7 * size.data + (200 << 20);
+        assert!(ceiling(&[group; 6], options, 0, 0) <= documented);
     }
 }
