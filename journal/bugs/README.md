@@ -650,3 +650,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3501 [Half a shard passed for a whole backup](3501-half-a-shard-passed-for-a-whole-backup.md)
 - 3502 [The Rust client's map only grew](3502-the-rust-clients-map-only-grew.md)
 - 3503 [A restart forgot the relatives' cuts](3503-a-restart-forgot-the-relatives-cuts.md)
+- 3560 [A Redis cluster never heard of its new master](3560-a-redis-cluster-never-heard-of-its-new-master.md)
+- 3561 [A loading node sent clients back](3561-a-loading-node-sent-clients-back.md)
+- 3562 [A slow disk raised its own ceiling](3562-a-slow-disk-raised-its-own-ceiling.md)
+- 3563 [Socket.IO published through random nodes](3563-socket-io-published-through-random-nodes.md)
+- 3564 [Tests that assumed a quick disk](3564-tests-that-assumed-a-quick-disk.md)
