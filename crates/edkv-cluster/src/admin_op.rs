@@ -65,6 +65,9 @@ pub enum AdminOp {
     Role(crate::RoleChange),
     /// Changes the cluster's ties to its source or its standby.
     Region(crate::regions::RegionChange),
+    /// A node's report of a version in a shard's log. If the placement has not reached that, it is another cluster's, and
+    /// the placement goes on from above it. Needs cluster version 4.
+    SkipPast(u64),
 }
 
 /// Why an admin operation was refused.
@@ -83,6 +86,11 @@ impl From<Error> for BadAdminOp {
 
 fn check(entry: &NodeEntry) -> Result<(), BadAdminOp> {
     Ok(entry.check(|field| format!("the node's {field}"))?)
+}
+
+/// Whether the setting `name` is part of the rule for durable keys.
+fn is_of_rule(name: &str) -> bool {
+    [Settings::DURABLE_KEYS, Settings::DURABILITY].contains(&name)
 }
 
 pub(crate) fn refuse<T>(why: String) -> Result<T, BadAdminOp> {
@@ -118,6 +126,7 @@ impl Placement {
             AdminOp::Split(at) => draft.order_split(*at)?,
             AdminOp::Role(change) => crate::role::change(&mut draft, change)?,
             AdminOp::Region(change) => crate::regions::change(&mut draft, change)?,
+            AdminOp::SkipPast(version) => return self.skipping_past(*version),
         }
         let needed = draft.settings.version();
         if needed > draft.cluster_version {
@@ -134,7 +143,7 @@ impl Placement {
         if name.is_among(&self.orders)? {
             return Ok(None);
         }
-        Ok(self.apply(op)?.map(|mut next| {
+        Ok(self.apply(op)?.or_else(|| self.with_rule_set_again(op)).map(|mut next| {
             order::remember(&mut next.orders, [AppliedOrder { id: name.id, revision: next.version }]);
             next
         }))
@@ -145,9 +154,7 @@ impl Placement {
         if name == Settings::DURABILITY && settings.is_remote() && settings.regions.standby.is_none() {
             return refuse("durability remote needs a standby that has a whole copy; see `edkv init --follow`".into());
         }
-        let is_of_rule = [Settings::DURABLE_KEYS, Settings::DURABILITY].contains(&name);
-        let is_set_again = is_of_rule && self.cluster_version >= Version::THIRD;
-        if (is_of_rule && settings != self.settings) || (is_set_again && self.may_be_outranked()) {
+        if is_of_rule(name) && settings != self.settings {
             self.durable_keys_version = self.version + 2;
         }
         self.settings = settings;
@@ -160,18 +167,31 @@ impl Placement {
             return refuse(format!("users need cluster version {needed}; run `edkv upgrade finalize`"));
         }
         let users = self.users.after(change, self.version + 2).map_err(|why| BadAdminOp(why.0))?;
-        if users.durable_names() != self.users.durable_names() || (change.has_durable_user() && self.may_be_outranked())
-        {
+        if users.durable_names() != self.users.durable_names() || (change.has_durable_user() && self.was_recovered()) {
             self.durable_keys_version = users.version;
         }
         self.users = users;
         Ok(())
     }
 
-    /// A refounding may have lost a rule for durable keys that the shards still have, so even the same rule must then be
-    /// given a version that outranks theirs.
-    fn may_be_outranked(&self) -> bool {
-        self.foundings.last().is_some_and(|it| self.durable_keys_version <= it.version + 1)
+    /// After a recovery, a shard may have a rule for durable keys that the placement has lost, or has never had. So an order
+    /// to set the same rule again gives that a version which outranks the shard's.
+    fn with_rule_set_again(&self, op: &AdminOp) -> Option<Self> {
+        let sets_rule = matches!(op, AdminOp::Set { name, .. } if is_of_rule(name));
+        let is_needed = sets_rule && self.was_recovered() && self.cluster_version >= Version::THIRD;
+        is_needed.then(|| self.succeeded_by(Self { durable_keys_version: self.version + 2, ..self.clone() }))?
+    }
+
+    fn skipping_past(&self, version: u64) -> Result<Option<Self>, BadAdminOp> {
+        /// No cluster gets this far, and every version must fit in a reply's signed integer.
+        const UNREACHABLE: u64 = 1 << 48;
+        match version {
+            _ if version <= self.version => Ok(None),
+            _ if version >= UNREACHABLE || self.cluster_version < Version::FOURTH || !self.was_recovered() => {
+                refuse(format!("no shard of this cluster can have logged version {version}"))
+            }
+            _ => Ok(Some(Self { version: version + 1, ..self.clone() })),
+        }
     }
 
     pub(crate) fn node_mut(&mut self, id: &str) -> Result<&mut Node, BadAdminOp> {

@@ -96,6 +96,11 @@ impl Placement {
         *self.ids.last().expect("a valid placement has an id")
     }
 
+    /// Whether any group has ever been recovered.
+    pub fn was_recovered(&self) -> bool {
+        self.ids.len() > 1
+    }
+
     /// Whether `id` is of no member, past or present. A later placement that a refounding lacked may have had it.
     pub fn has_never_had(&self, id: &str) -> bool {
         self.node_named(id).is_none() && !self.has_removed(id)
@@ -217,6 +222,17 @@ impl Placement {
     pub fn covers(&self, other: &Self) -> bool {
         let (cluster, version) = other.last_decision();
         self.includes(cluster, version)
+    }
+
+    /// Whether this placement has closed or replaced a history of `other`, of which `nodes` could be a majority. During a
+    /// move, both the old and the new holders may be voters.
+    pub fn ends_a_majority_of(&self, other: &Self, nodes: &BTreeSet<u32>) -> bool {
+        other.groups().any(|(group, theirs)| {
+            let goes_on = |ours: History| !ours.is_closed() && ours.id == theirs.history.id;
+            !theirs.history.is_closed()
+                && !(self.has_group(group) && goes_on(self.group(group).history))
+                && theirs.holders().filter(|it| nodes.contains(it)).count() > theirs.replicas.len() / 2
+        })
     }
 
     /// The next version, if a group's history has no id yet and `led` gives the history of a leader of that group.

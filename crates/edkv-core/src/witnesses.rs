@@ -135,6 +135,17 @@ impl Witnesses {
         self.state.lock().seen.of.get(&caller.0).cloned().unwrap_or_default()
     }
 
+    /// The id of this node's disk, which its copies share.
+    pub fn disk(&self) -> u64 {
+        self.standing.disk()
+    }
+
+    /// The [disks](Self::disk) on which this node has seen the member `id` of `placement` run. The latest comes last.
+    pub fn disks_of(&self, placement: &Placement, id: &str) -> Vec<u64> {
+        let seen = placement.node_named(id).map(|node| self.testimony(NodeId(node.number)));
+        seen.iter().flatten().map(Sighting::disk).collect()
+    }
+
     /// What this node has seen of a `caller` that it refuses as foreign. Until a refounding has worked, nothing else stops
     /// the callers that it has left behind.
     pub fn testimony_for_outsider(&self, placement: &Placement, caller: NodeId) -> Option<Vec<Sighting>> {

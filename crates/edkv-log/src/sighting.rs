@@ -48,7 +48,12 @@ pub(crate) struct Eras {
 impl Sighting {
     /// Whether both are of one directory or of its copies, with no known loss of every group in between.
     pub fn is_of_same_disk(&self, other: &Sighting) -> bool {
-        self.eras.first == other.eras.first
+        self.disk() == other.disk()
+    }
+
+    /// The id of the directory, which its copies share.
+    pub fn disk(&self) -> u64 {
+        self.eras.disk()
     }
 
     /// Whether both are of one run, and `other` is of a later flush.
@@ -58,6 +63,10 @@ impl Sighting {
 }
 
 impl Eras {
+    pub(crate) fn disk(&self) -> u64 {
+        self.first
+    }
+
     pub(crate) fn new(incarnation: u64) -> Eras {
         Eras { first: incarnation, count: 1, latest: vec![incarnation] }
     }

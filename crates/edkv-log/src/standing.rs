@@ -61,6 +61,11 @@ impl Standing {
         Some(Sighting { eras: file.eras.clone(), flush: MarkerRecord { run: file.run, end } })
     }
 
+    /// The [id of the directory](Sighting::disk).
+    pub fn disk(&self) -> u64 {
+        self.0.state.lock().file.eras.disk()
+    }
+
     /// What a sighting of this node shows, which the node `witness` has remembered.
     pub fn judge(&self, witness: u32, Sighting { eras, flush }: &Sighting) -> Judgement {
         let State { file, shown, .. } = &*self.0.state.lock();

@@ -3,6 +3,7 @@
 //! The store only notes that a transaction has touched one. The rule is replicated like the keys, so that a leader has it
 //! however old its node's placement is.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::effect::{Change, Kind, decode};
@@ -12,7 +13,7 @@ use crate::work::Work;
 /// A value of the setting `durable_keys`, and the users for whom every key matches.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DurableRule {
-    /// Of two rules, the one with the higher version holds.
+    /// A leader logs no rule in place of one with a higher version.
     pub version: u64,
     /// Glob patterns, with spaces between them.
     pub patterns: String,
@@ -29,9 +30,13 @@ const REMOTE: &str = "remote";
 #[derive(Default)]
 pub(crate) struct DurableKeys {
     committed: DurableRule,
-    /// The latest of `committed` and the rules that the host has announced.
-    in_force: DurableRule,
-    /// Of `in_force`, unless that has no pattern and no user.
+    /// The rule that the host has announced last.
+    announced: DurableRule,
+    /// Whether the latest of the rules is remote, and (below) that rule's version.
+    is_remote: bool,
+    latest_version: u64,
+    /// Of both `committed` and `announced`, unless they have no pattern and no user. The two may be of different clusters,
+    /// whose versions do not show which is the later, and a further pattern costs only time.
     matcher: Option<Arc<Matcher>>,
 }
 
@@ -90,7 +95,7 @@ impl DurableKeys {
 
     #[inline]
     pub(crate) fn is_remote(&self) -> bool {
-        self.in_force.is_remote
+        self.is_remote
     }
 
     #[inline]
@@ -104,10 +109,13 @@ impl DurableKeys {
 
     #[inline]
     pub(crate) fn announce(&mut self, rule: &DurableRule) {
-        if rule.version > self.in_force.version {
+        if rule.version > self.latest_version {
             // An old primary's `remote` ends with the order to discard its keys. Only the log puts that order first.
-            let is_remote = rule.is_remote || self.is_remote();
-            self.enforce(DurableRule { is_remote, ..rule.clone() });
+            (self.is_remote, self.latest_version) = (rule.is_remote || self.is_remote, rule.version);
+        }
+        if *rule != self.announced {
+            self.announced = rule.clone();
+            self.compile();
         }
     }
 
@@ -133,16 +141,21 @@ impl DurableKeys {
 
     #[cold]
     fn set_committed(&mut self, rule: DurableRule) {
-        if rule.version >= self.in_force.version {
-            self.enforce(rule.clone());
+        if rule.version >= self.latest_version {
+            (self.is_remote, self.latest_version) = (rule.is_remote, rule.version);
         }
         self.committed = rule;
+        self.compile();
     }
 
-    fn enforce(&mut self, rule: DurableRule) {
-        let is_off = rule.patterns.is_empty() && rule.users.is_empty();
-        self.matcher = (!is_off).then(|| Arc::new(Matcher::new(&rule.patterns, &rule.users)));
-        self.in_force = rule;
+    fn compile(&mut self) {
+        let both = |words: fn(&DurableRule) -> &String| {
+            let all = [&self.committed, &self.announced].into_iter().flat_map(|rule| words(rule).split_whitespace());
+            Vec::from_iter(BTreeSet::from_iter(all)).join(" ")
+        };
+        let (patterns, users) = (both(|rule| &rule.patterns), both(|rule| &rule.users));
+        let is_off = patterns.is_empty() && users.is_empty();
+        self.matcher = (!is_off).then(|| Arc::new(Matcher::new(&patterns, &users)));
     }
 }
 
@@ -235,11 +248,11 @@ mod tests {
     }
 
     #[test]
-    fn the_highest_version_holds_whether_it_was_logged_or_announced() {
+    fn the_logged_rule_and_the_announced_one_both_hold_whatever_their_versions() {
         let (mut leader, mut follower) = (Store::new(1), Store::new(2));
         follower.commit(1, &log(&mut leader, 1, &rule(5, "trip:*"))).unwrap();
         follower.announce_durable_rule(&rule(4, "fare:*"));
-        assert_eq!(["trip:1", "fare:1"].map(|key| is_durable(&mut follower, key)), [true, false]);
+        assert_eq!(["trip:1", "fare:1"].map(|key| is_durable(&mut follower, key)), [true, true]);
         follower.announce_durable_rule(&rule(7, "fare:*"));
         follower.commit(2, &log(&mut leader, 2, &rule(6, ""))).unwrap();
         assert_eq!(["trip:1", "fare:1"].map(|key| is_durable(&mut follower, key)), [false, true]);

@@ -79,6 +79,11 @@ impl Splits {
         self.slots.0..=self.slots.1
     }
 
+    /// The latest order that has been decided, or 0.
+    pub fn last_order(&self) -> u64 {
+        self.done.iter().map(|split| split.order).fold(self.declined, u64::max)
+    }
+
     /// What has become of `order`, if that is decided.
     pub fn decision_of(&self, order: u64) -> Option<Decision> {
         let is_past = self.declined >= order || self.done.last().is_some_and(|split| split.order > order);

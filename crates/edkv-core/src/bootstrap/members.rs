@@ -23,6 +23,9 @@ pub struct Answer {
     /// The peer address that the node was started with. It may answer under other names too.
     #[serde(default)]
     pub peer: String,
+    /// The [disks](crate::witnesses::Witnesses::disk) on which the node has seen the asker run. The latest comes last.
+    #[serde(default)]
+    pub asker_disks: Vec<u64>,
 }
 
 /// How many more replies an empty node needs before it joins a cluster.

@@ -12,8 +12,8 @@ use edkv_log::{Checkpoints, Chunks, Preload, Preloaded, Recovered};
 use edkv_store::{DurableRule, FeedKeys, FeedSetting, Prefixes, SlotSet};
 use edkv_wire::{META_GROUP, group_label};
 
-use super::Host;
 use super::splits::{apply_splits, may_renew, may_start_empty, placed_as};
+use super::{Host, LeaderInfo};
 use crate::recovery::SeedReader;
 use crate::replica::{Claim, Life, Mandate, RecoveryError, Seedling, Shard, Start, Target, Zones, preload};
 
@@ -158,6 +158,7 @@ impl Reconciling {
         due.extend(host.leaders().since(&mut self.leaders_version).iter().map(|it| it.shard));
         let is_wrong = host.desk().is_in_wrong_cluster(placement);
         let given = self.given.replace((placement.clone(), is_wrong));
+        let has_left = given.as_ref().is_some_and(|(given, _)| given.cluster_id != placement.cluster_id);
         if given.is_none_or(|(given, was_wrong)| !Arc::ptr_eq(&given, placement) || was_wrong != is_wrong) {
             due.extend(placement.group_numbers());
         }
@@ -174,9 +175,24 @@ impl Reconciling {
             self.unsettled
                 .extend((life != Life::Active || is_unwanted || !placement.has_group(group)).then_some(group));
         }
+        if has_left {
+            report_leaders_again(host, placement);
+        }
         replaced.retain(|&group| may_renew(host, placement, group));
         host.desk().note_in_force(placement);
         replaced
+    }
+}
+
+/// A node forgets the reports of splits, and the leaders of unlisted children, when it leaves a cluster. A replica would
+/// repeat those only once they change.
+fn report_leaders_again(host: &impl Host, placement: &Placement) {
+    let ordered_child = placement.splitting.map(|_| placement.slots.shard_count());
+    let leader_of = |shard: &mut Shard| LeaderInfo::of(shard).filter(|_| shard.life() == Life::Active);
+    for group in placement.shards_on(host.id().0).chain(ordered_child) {
+        // A report of a move may still be of the other cluster's placement.
+        let info = host.with_shard(group, leader_of).flatten();
+        info.into_iter().for_each(|info| host.leaders().learn(LeaderInfo { move_report: None, ..info }));
     }
 }
 

@@ -42,8 +42,7 @@ pub fn submit_users(host: &impl Host, change: &UsersChange, name: OrderName) -> 
 /// Whether the local replica of `shard` has committed this version of the rule that names the durable users. No later
 /// leader of the shard can then lack the rule, and under `durability remote` nor can the standby.
 pub fn has_committed_rule(host: &impl Host, shard: u32, rule_version: u64) -> bool {
-    let has_it = |it: &mut Shard| {
-        it.store().durable_rule().version >= rule_version && it.remote().has_passed_on_rule(rule_version)
-    };
+    let has_it =
+        |it: &mut Shard| it.confirmed_rule_version() >= rule_version && it.remote().has_passed_on_rule(rule_version);
     host.with_shard(shard, has_it) == Some(true)
 }

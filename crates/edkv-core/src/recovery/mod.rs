@@ -15,15 +15,18 @@
 //! | `request`, `desk` | What the command asks of a node, and the node's answers. |
 //! | `rules` | The users and durable keys that a refounding keeps. |
 //! | `returned_keys`, `returned_users` | What becomes of the durable keys and the users that a returning node knows. |
+//! | `outranking` | The versions that shards bring from another cluster. |
 //! | `steward`, `seed` | The node's files. |
-//! | `successor` | How the machines that a refounding gave up come to stop. |
+//! | `successor`, `following` | How the machines that a refounding gave up come to stop, and when they join by themselves. |
 //! | [`Life`](crate::replica::Life) | What the placement means for one replica. |
 
 mod command;
 mod desk;
 mod environment;
+mod following;
 #[cfg(test)]
 mod node_tests;
+mod outranking;
 mod plan;
 mod quorum_status;
 mod request;
@@ -42,39 +45,19 @@ mod view;
 use edkv_cluster::Placement;
 
 pub use self::command::{Command, Failure, Progress};
-use self::desk::Adoption;
 pub use self::desk::Desk;
 pub use self::environment::{Chunks, Environment};
+pub use self::following::follow_refounding;
+pub use self::outranking::versions_to_skip;
 pub use self::plan::{Options, Plan, Planned, Problem, Source};
 pub use self::quorum_status::{QuorumStatus, is_pending};
 pub use self::request::{Reply, Request, StepError, Strangers};
-use self::returned_keys::{returned_keys, take_keys_of};
+use self::returned_keys::take_keys_of;
 pub use self::seed::{Seed, SeedReader, SeedWriter, remove_seed};
 pub use self::steward::Steward;
 pub use self::successor::{Charter, Successor};
 use crate::bootstrap::Answer;
 use crate::rebalance::Host;
-
-/// Has the node adopt a refounded cluster by itself, if a member has answered with one that has worked, and that holds all
-/// that the node knows, or has the id that its cluster file names. Any other cluster is foreign, and adopting it takes an operator.
-pub fn follow_refounding(host: &impl Host, answers: &[Answer]) {
-    let (token, own) = (host.desk().token(), host.placement());
-    let mut others = answers.iter().filter(|it| it.placement.cluster_id != own.cluster_id).peekable();
-    if others.peek().is_none() {
-        return;
-    }
-    let (from, awaited) = ((own.cluster_id, known_version(host, &own)), host.desk().awaited_id(&own));
-    let descends = |Answer { node, placement, .. }: &&Answer| {
-        own.node_named(node).is_some()
-            && placement.is_established()
-            && (placement.includes(from.0, from.1) || awaited.is_some_and(|id| placement.ids.contains(&id)))
-            && may_adopt(host, &own, placement)
-            && returned_keys(&own, placement).is_none()
-    };
-    if let Some(Answer { placement, .. }) = others.filter(descends).max_by_key(|it| it.placement.version) {
-        _ = host.desk().queue_adoption(token, Adoption { placement: placement.clone(), from, seed: None });
-    }
-}
 
 /// Adds again the patterns of durable keys that a refounding has undone, if a member has answered with a placement that
 /// has them, and this node leads the meta group.

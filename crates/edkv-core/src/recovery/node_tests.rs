@@ -21,6 +21,7 @@ use crate::rebalance::{Detector, Host, Leaders, Reconciling};
 use crate::replica::{Life, Now, Output, Shard};
 
 const BOOT: Boot = Boot { disk_incarnation: 1, loss: None, seed: 1 };
+const DISK: u64 = 1;
 const RUN: ClusterId = ClusterId(7);
 const KEY: &[u8] = b"\0\x01a\0\x05first";
 
@@ -203,18 +204,69 @@ fn a_repeated_request_to_adopt_succeeds_if_the_first_takes_effect_meanwhile() {
     assert_eq!((node.send(adopt), node.placement().cluster_id), (Ok(()), RUN));
 }
 
+/// `a0` of a cluster of three.
+fn one_of_three() -> Node {
+    let entry = |zone| format!("[[node]]\nid = '{zone}0'\nzone = '{zone}'\nclient = '{zone}:1'\npeer = '{zone}:2'\n");
+    let file = format!("name = 't'\nshards = 1\nreplicas = 3\n{}", ["a", "b", "c"].map(entry).concat());
+    let node = Node::new();
+    node.learn(Placement::initial(&file.parse::<ClusterFile>().unwrap()));
+    node
+}
+
+/// What the member `id` answers from its own address.
+fn answer(id: &str, placement: &Placement) -> bootstrap::Answer {
+    let peer = placement.node_named(id).unwrap().peer.clone();
+    bootstrap::Answer { node: id.into(), placement: placement.clone(), peer, asker_disks: vec![DISK] }
+}
+
+fn follows(node: &Node, answers: &[bootstrap::Answer]) -> bool {
+    follow_refounding(node, DISK, &[], answers);
+    node.work();
+    node.placement().cluster_id == RUN
+}
+
 #[test]
 fn a_node_follows_only_a_refounding_that_has_worked_and_that_holds_all_that_it_knows() {
     for (is_established, knows_more) in [(true, false), (false, false), (true, true)] {
-        let node = Node::new();
-        let refounded = node.placement().refounded(RUN, 1);
+        let node = one_of_three();
+        let refounded = node.placement().refounded(RUN, 3);
         let placement = refounded.establish().filter(|_| is_established).unwrap_or(refounded);
         if knows_more {
             node.close(ClusterId(8));
         }
-        follow_refounding(&node, &[bootstrap::Answer { node: "a0".into(), placement, peer: String::new() }]);
-        node.work();
-        assert_eq!(node.placement().cluster_id == RUN, is_established && !knows_more);
+        assert_eq!(follows(&node, &["b0", "c0"].map(|id| answer(id, &placement))), is_established && !knows_more);
+    }
+}
+
+#[test]
+fn a_node_follows_no_refounding_while_it_could_be_a_majority_with_another_member() {
+    let node = one_of_three();
+    let (old, new) = (node.placement(), node.placement().refounded(RUN, 3).establish().unwrap());
+    let at_a_new_address = bootstrap::Answer { peer: "elsewhere:2".into(), ..answer("c0", &new) };
+    for of_c0 in [None, Some(answer("c0", &old)), Some(at_a_new_address)] {
+        assert!(!follows(&node, &Vec::from_iter([answer("b0", &new)].into_iter().chain(of_c0))));
+    }
+    assert!(follows(&node, &[answer("c0", &new)]), "both have left by now");
+}
+
+#[test]
+fn a_node_keeps_its_history_if_another_disk_has_run_in_its_place() {
+    const OTHER: u64 = DISK + 1;
+    let cases: [([&[u64]; 2], bool); 5] = [
+        ([&[], &[]], false),
+        ([&[OTHER, DISK], &[OTHER]], false),
+        ([&[DISK], &[DISK, OTHER]], true),
+        ([&[DISK, OTHER], &[OTHER]], true),
+        ([&[], &[OTHER]], true),
+    ];
+    for (seen, keeps_it) in cases {
+        let (node, history) = (one_of_three(), ClusterId(8));
+        node.seed(history).unwrap();
+        node.commit(RecoveryStep::Open { id: history, shards: vec![0] });
+        let new = node.placement().refounded(RUN, 3).establish().unwrap();
+        let answers = [("b0", seen[0]), ("c0", seen[1])]
+            .map(|(id, disks)| bootstrap::Answer { asker_disks: disks.to_vec(), ..answer(id, &new) });
+        assert_eq!(follows(&node, &answers), !keeps_it, "{seen:?}");
     }
 }
 

@@ -124,6 +124,16 @@ pub(super) fn replace_users(founding: &mut Placement, list: &Users) -> Result<()
     Ok(())
 }
 
+/// A chunk of the seed of the closed `shard`. A rule in it may be from another refounding, and would then outrank the next
+/// changes of `placement`. So it counts as made no later than the close, and does not end `durability remote`.
+pub(super) fn with_rule_in_order(chunk: Vec<u8>, placement: &Placement, shard: u32) -> Vec<u8> {
+    let Some(rule) = DurableRule::in_chunk(&chunk) else { return chunk };
+    let Some(keys) = chunk.strip_prefix(&rule.to_chunk()[..]) else { return chunk };
+    let version = rule.version.min(placement.group(shard).history.revision);
+    let is_remote = rule.is_remote || placement.settings.is_remote();
+    [&DurableRule { version, is_remote, ..rule }.to_chunk(), keys].concat()
+}
+
 /// The patterns of both rules, or only the `later` ones if together they are over the setting's limit.
 pub(super) fn united_patterns(later: &str, earlier: &KeyPatterns) -> KeyPatterns {
     let others = earlier.as_str().split_whitespace().filter(|&it| later.split_whitespace().all(|own| own != it));

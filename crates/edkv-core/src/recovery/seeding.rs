@@ -6,6 +6,7 @@ use edkv_cluster::ClusterId;
 use serde_bytes::ByteBuf;
 
 use super::request::Step;
+use super::rules::with_rule_in_order;
 use super::survey::{Nodes, Outcomes};
 use super::{Chunks, Environment, Planned, Problem, Source};
 
@@ -93,7 +94,11 @@ impl<'a, E: Environment> Seeding<'a, E> {
                 },
             };
             let step = match chunk {
-                Some(chunk) => Step::AddKeys { run, before: copy.sent, chunk: ByteBuf::from(chunk) },
+                Some(chunk) => Step::AddKeys {
+                    run,
+                    before: copy.sent,
+                    chunk: ByteBuf::from(with_rule_in_order(chunk, &self.nodes.view.placement, copy.shard)),
+                },
                 None => Step::FinishSeed { run, chunks: copy.sent },
             };
             (copy.sent, copy.is_read) = (copy.sent + 1, matches!(step, Step::FinishSeed { .. }));

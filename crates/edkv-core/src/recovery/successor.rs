@@ -1,4 +1,4 @@
-//! How the machines that a refounding gave up come to stop, even if they know too much to follow it by themselves.
+//! How the machines that a refounding gave up come to stop, even if they may not [follow](super::following) it by themselves.
 //!
 //! A node that refuses a peer of another cluster shows its own [`Charter`]. A node that is shown one of the same first id, by
 //! one of its own members, is *superseded*, unless its own refounding knew of that one. So two refoundings that knew nothing

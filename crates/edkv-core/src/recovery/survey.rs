@@ -56,7 +56,7 @@ impl<E: Environment> Nodes<E> {
         }
     }
 
-    /// The cluster that has the ids which the operator has named, and whose placement holds all that the others' do. No
+    /// The cluster that has the ids which the operator has named, and that leaves the others nothing of their own. No
     /// count or clock could show which of two rivals is in use.
     fn best_cluster(&self, named: Option<ClusterId>) -> Result<ClusterId, Problem> {
         let View { placement, nodes, outsiders, .. } = &self.view;
@@ -73,8 +73,15 @@ impl<E: Environment> Nodes<E> {
             let members = described().filter(|(_, it)| it.cluster == cluster.cluster_id);
             Vec::from_iter(members.map(|(&node, _)| self.view.name(node).to_owned()))
         };
+        // The later cluster may be a mistake, if enough of the earlier one is left to go on.
+        let could_go_on = |earlier: &Placement, later: &Placement| {
+            let has_data = |it: &Description| it.replicas.iter().any(|replica| replica.history.is_some());
+            let left = described().filter(|(_, it)| it.cluster == earlier.cluster_id && has_data(it));
+            later.is_established() && later.ends_a_majority_of(earlier, &left.map(|(&node, _)| node).collect())
+        };
         let covers_all = |it: &&&Placement| {
-            clusters.iter().all(|other| it.covers(other)) || mutant::on("choose-between-rival-clusters")
+            clusters.iter().all(|other| it.covers(other) && !could_go_on(other, it))
+                || mutant::on("choose-between-rival-clusters")
         };
         let best = clusters.iter().filter(covers_all).max_by_key(|it| (members(it).len(), it.version));
         let rivals = || Problem::RivalClusters(clusters.iter().map(|it| (it.latest_id(), members(it))).collect());

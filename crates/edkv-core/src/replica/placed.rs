@@ -36,6 +36,13 @@ impl Shard {
         }
     }
 
+    /// The version of the placement's rule if the shard has committed that very rule, and otherwise 0. A higher version in the
+    /// log proves nothing, since it may be another cluster's.
+    pub fn confirmed_rule_version(&self) -> u64 {
+        let committed = self.store.durable_rule();
+        if committed == self.durable_keys.rule() { committed.version } else { 0 }
+    }
+
     pub(super) fn log_durable_rule(&mut self, now: Now) {
         if self.durable_keys.replaces(self.store.durable_rule())
             && self.serving(now).is_ok_and(|current| !self.durable_keys.is_pending(current))

@@ -84,7 +84,7 @@ impl Machine {
     }
 
     pub(crate) fn answer(&self) -> Answer {
-        Answer { node: self.id.clone(), placement: self.placement(), peer: String::new() }
+        Answer { node: self.id.clone(), placement: self.placement(), peer: String::new(), asker_disks: Vec::new() }
     }
 
     /// The replicas that the node would start with, omitting empty ones.

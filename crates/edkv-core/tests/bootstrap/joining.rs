@@ -17,7 +17,12 @@ fn placement(id: u64, nodes: &[&str]) -> Placement {
 fn answers(placement: &Placement, nodes: &[&str]) -> Vec<Answer> {
     nodes
         .iter()
-        .map(|node| Answer { node: (*node).to_owned(), placement: placement.clone(), peer: String::new() })
+        .map(|node| Answer {
+            node: (*node).to_owned(),
+            placement: placement.clone(),
+            peer: String::new(),
+            asker_disks: Vec::new(),
+        })
         .collect()
 }
 

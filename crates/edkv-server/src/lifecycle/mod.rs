@@ -290,6 +290,7 @@ async fn start(
     let disk_failure = storage.start(log_files, is_blank)?;
     tokio::spawn(peer::run_errands(host));
     tokio::spawn(peer::follow_refoundings(host));
+    tokio::spawn(peer::outrank_other_clusters(host));
     tokio::spawn(plan_for_ever(host));
     tokio::spawn(crate::archive::archive_for_ever(host));
     tokio::spawn(crate::relay::relay_for_ever(host, security));

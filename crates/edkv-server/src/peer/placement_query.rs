@@ -164,8 +164,9 @@ pub(super) async fn answer_query(
             if id.parse().ok() == Some(placement.cluster_id) { cluster.leaders.since(&mut 0) } else { Vec::new() };
         return lines.send(stream, &format!("welcome {}", serde_json::to_string(&leaders)?)).await;
     }
-    let answer =
-        Answer { node: cluster.me.id.clone(), placement: Placement::clone(&placement), peer: cluster.me.peer.clone() };
+    let asker_disks = cluster.witnesses.disks_of(&placement, from);
+    let (node, peer) = (cluster.me.id.clone(), cluster.me.peer.clone());
+    let answer = Answer { node, placement: Placement::clone(&placement), peer, asker_disks };
     lines.send(stream, &format!("welcome {}", serde_json::to_string(&answer)?)).await
 }
 
@@ -183,7 +184,7 @@ pub(crate) async fn follow_refoundings(host: LocalHost) {
         met_other_cluster.notified().await;
         let own = host.cluster.placement();
         let answers = PlacementQuery::ask_members(&own, given_peers, &me.id, peer_tls.as_ref()).await;
-        follow_refounding(&host, &answers);
+        follow_refounding(&host, host.cluster.witnesses.disk(), given_peers, &answers);
         let later = answers.into_iter().filter(|it| it.placement.established_at() > own.established_at());
         let foreign = BTreeSet::from_iter(later.map(|it| it.node).chain(host.cluster.foreign_callers.recent()));
         let members = foreign.iter().filter_map(|id| own.node_named(id));

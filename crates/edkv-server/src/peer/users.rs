@@ -100,8 +100,15 @@ pub(crate) async fn has_no_node_users(host: LocalHost) -> bool {
 
 /// Sets one of the cluster's settings, and gives every node a chance to take that up.
 pub(crate) async fn change_setting(host: LocalHost, name: &str, value: String) -> Result<(), ErrorReply> {
-    let order = OrderName { id: clock::entropy(), after: host.cluster.placement().version };
-    let ask = Ask::Submit(AdminOp::Set { name: name.into(), value }, order);
+    let version = submit(host, AdminOp::Set { name: name.into(), value }).await?;
+    let follow = |node: &edkv_cluster::Node| call(host, NodeId(node.number), Ask::Follow(version));
+    JoinSet::from_iter(host.cluster.placement().nodes.iter().map(follow)).join_all().await;
+    Ok(())
+}
+
+/// Has the meta group apply `op` once. Returns a version of the placement that has it.
+pub(super) async fn submit(host: LocalHost, op: AdminOp) -> Result<u64, ErrorReply> {
+    let ask = Ask::Submit(op, OrderName { id: clock::entropy(), after: host.cluster.placement().version });
     let submit = async {
         loop {
             if let Some(leader) = host.leader_info(META_GROUP).1
@@ -113,10 +120,7 @@ pub(crate) async fn change_setting(host: LocalHost, name: &str, value: String) -
         }
     };
     let unknown = "the meta group has not confirmed the change, which may still take effect; send the command again";
-    let version = timeout(TIME_LIMIT, submit).await.map_err(|_| ErrorReply::Unknown(unknown.into()))??;
-    let follow = |node: &edkv_cluster::Node| call(host, NodeId(node.number), Ask::Follow(version));
-    JoinSet::from_iter(host.cluster.placement().nodes.iter().map(follow)).join_all().await;
-    Ok(())
+    timeout(TIME_LIMIT, submit).await.map_err(|_| ErrorReply::Unknown(unknown.into()))?
 }
 
 /// Returns the plan that has become durable.

@@ -427,7 +427,7 @@ impl Store {
         self.durable_keys.committed()
     }
 
-    /// Puts `rule` in force here before it has committed, unless a later rule is. Only its commit ends `durability remote`.
+    /// Puts `rule` in force here, beside the rule that has committed. Only its commit ends `durability remote`.
     #[inline]
     pub fn announce_durable_rule(&mut self, rule: &DurableRule) {
         self.durable_keys.announce(rule);

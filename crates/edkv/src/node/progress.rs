@@ -218,6 +218,7 @@ fn undone(placement: &Placement, op: &AdminOp) -> Option<String> {
         | AdminOp::Split(_)
         | AdminOp::Role(_)
         | AdminOp::Region(_)
+        | AdminOp::SkipPast(_)
         | AdminOp::Users(_)
         | AdminOp::Set { .. }
         | AdminOp::Finalize { .. } => None,

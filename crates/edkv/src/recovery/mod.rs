@@ -1,5 +1,6 @@
 //! `edkv recover`.
 
+mod patience;
 pub(crate) mod recover;
 mod sources;
 pub(crate) mod users;

@@ -18,15 +18,17 @@ use edkv_core::recovery::{
     self, Chunks, Command, Environment, Options, Plan, Problem, Progress, Reply, Request, Source,
 };
 use edkv_wire::resp;
+use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use super::patience::Patience;
 use super::sources::{self, Files};
 use super::users;
 use super::wording::{explain, name_the_id, report, warning};
-use crate::cluster_status::{ClusterStatus, MAX_ASKING, NODE_TIMEOUT};
+use crate::cluster_status::{ClusterStatus, MAX_ASKING};
 use crate::init::STREAM_IDS_AHEAD;
 use crate::node::placement;
 use crate::remote::clusters::Clusters;
@@ -101,11 +103,13 @@ struct Shell<'a> {
     /// Addresses from `--addr` that override the placement, keyed by node id. The placement cannot change while the
     /// meta group is down.
     given: BTreeMap<String, String>,
+    patience: Patience,
     /// The first `NOPERM` of any node.
     refusal: Arc<OnceLock<String>>,
 }
 
-pub(crate) fn run(args: Args) -> Result<ExitCode> {
+pub(crate) fn run(mut args: Args) -> Result<ExitCode> {
+    args.remote.waits_for_slow_nodes = true;
     let local = args.from.as_deref().map(crate::backup::Local::of).transpose()?;
     let backup = local.as_ref().map(|it| sources::verify(it.path())).transpose()?.unwrap_or_default();
     let users = args.users.as_deref().map(users::load).transpose()?;
@@ -120,9 +124,10 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         let shards = args.shards.iter().cloned().flatten().collect();
         let [ruled_out, given_up] = [&args.rule_out, &args.give_up].map(|ids| ids.iter().cloned().collect());
         let options = Options { shards, source, cluster_id: args.remote.cluster_id, ruled_out, given_up, users };
-        let given = identify(&client, &args.remote.addr, &placement).await;
+        let patience = Patience::new(args.remote.timeout);
+        let given = call_the_roll(&client, &args.remote.addr, &placement, &patience).await;
         if args.remote.cluster_id.is_none() {
-            check_no_other_cluster(&client, &placement, &given).await?;
+            check_no_other_cluster(&args, &client, &placement, &given, &patience).await?;
         }
         let (began, connections, refusal) = (Instant::now(), BTreeMap::new(), Arc::new(OnceLock::new()));
         let shell = Shell {
@@ -133,6 +138,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             began,
             connections,
             given: given.clone(),
+            patience,
             refusal: refusal.clone(),
         };
         let outcome = Command::new(shell, placement, options, args.remote.timeout, args.wait).recover().await;
@@ -158,13 +164,15 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 /// Refuses while a node of another cluster runs at a member's address. That may be the cluster in use, and `--addr` the
 /// stray. A recovery would then make the stray a quorum, and give it the empty nodes of the cluster in use.
 async fn check_no_other_cluster(
+    args: &Args,
     client: &Client,
     placement: &Placement,
     given: &BTreeMap<String, String>,
+    patience: &Patience,
 ) -> Result<(), Failure> {
-    let addresses: Vec<_> =
-        placement.nodes.iter().map(|node| given.get(&node.id).unwrap_or(&node.client).clone()).collect();
-    Clusters::at(client, &addresses, NODE_TIMEOUT).await.check_single(
+    let addresses = placement.nodes.iter().map(|node| given.get(&node.id).unwrap_or(&node.client));
+    let addresses = Vec::from_iter(addresses.filter(|it| !patience.is_silent(it)).cloned());
+    Clusters::at(client, &addresses, args.remote.timeout).await.check_single(
         "Check which cluster is in use, stop the nodes of the other, and run this again. If another cluster has taken \
          a member's address for good, name the cluster to recover with `--cluster-id`.",
     )
@@ -226,18 +234,23 @@ async fn confirm_the_rest(
     Err(Failure::new(Exit::Failed, &why, &next))
 }
 
-/// Finds the id of the node at each of `addresses` that is not in `placement`. Skips nodes of other clusters.
-async fn identify(client: &Client, addresses: &[String], placement: &Placement) -> BTreeMap<String, String> {
-    let mut found = BTreeMap::new();
-    for address in addresses.iter().filter(|&address| placement.nodes.iter().all(|node| node.client != *address)) {
-        let asking = async { client.connection_to_any_cluster(address).await?.status().await };
-        if let Ok(Ok(status)) = tokio::time::timeout(NODE_TIMEOUT, asking).await
-            && status.cluster_id.is_none_or(|id| id == placement.first_id().to_string())
-        {
-            found.insert(status.node, address.clone());
-        }
-    }
-    found
+/// Waits for every node to answer, all at once. Returns those of `addresses` that `placement` lacks, by the ids of the nodes
+/// there. Skips nodes of other clusters.
+async fn call_the_roll(
+    client: &Client,
+    addresses: &[String],
+    placement: &Placement,
+    patience: &Patience,
+) -> BTreeMap<String, String> {
+    let placed = BTreeSet::from_iter(placement.nodes.iter().map(|node| &node.client));
+    let identify = async |address: &String| {
+        let asking = async { client.connection_to_any_cluster(address).await.ok()?.status().await.ok() };
+        let status = patience.wait_for(address, asking).await?;
+        let is_ours = status.cluster_id.is_none_or(|id| id == placement.first_id().to_string());
+        (is_ours && !placed.contains(address)).then(|| (status.node, address.clone()))
+    };
+    let all = addresses.iter().filter(|it| !placed.contains(it)).chain(placed.iter().copied());
+    stream::iter(all).map(identify).buffered(MAX_ASKING).filter_map(std::future::ready).collect().await
 }
 
 impl Shell<'_> {
@@ -252,17 +265,12 @@ impl Shell<'_> {
         for (place, (Node { id, client: address, .. }, request)) in requests.into_iter().enumerate() {
             let address = self.given.get(&id).cloned().unwrap_or(address);
             let (client, permits, open) = (self.client.clone(), permits.clone(), open.remove(&address));
-            let time_limit = self.args.remote.timeout.min(NODE_TIMEOUT);
             let request = postcard::to_stdvec(&request).expect("plain data can be written to memory");
-            let refusal = self.refusal.clone();
+            let (patience, refusal) = (self.patience.clone(), self.refusal.clone());
             calls.spawn(async move {
                 let _permit = permits.acquire().await;
-                let (connection, reply) = tokio::time::timeout(
-                    time_limit,
-                    ask(&client, &address, open, [command.as_bytes(), id.as_bytes(), &request], &refusal),
-                )
-                .await
-                .ok()??;
+                let asking = ask(&client, &address, open, [command.as_bytes(), id.as_bytes(), &request], &refusal);
+                let (connection, reply) = patience.wait_for(&address, asking).await?;
                 Some((place, reply, is_small.then_some((address, connection))))
             });
         }

@@ -42,6 +42,9 @@ pub(crate) struct Remote {
     /// Print one JSON object on stdout, even on failure
     #[arg(long)]
     pub(crate) json: bool,
+    /// Whether the nodes of `addr` get all of `timeout` to answer the first question.
+    #[arg(skip)]
+    pub(crate) waits_for_slow_nodes: bool,
     #[command(flatten)]
     pub(crate) credentials: CredentialFlags,
     /// The options of the first connection.
@@ -101,7 +104,10 @@ impl Remote {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async {
             let (credentials, cluster_id) = (self.credentials.load()?, self.cluster_id.map(|id| id.to_string()));
-            let options = Options { timeout: self.timeout, credentials, cluster_id, ..Options::default() };
+            let mut options = Options { timeout: self.timeout, credentials, cluster_id, ..Options::default() };
+            if self.waits_for_slow_nodes {
+                options.reply_timeout = options.reply_timeout.max(self.timeout);
+            }
             self.options.get_or_init(|| options.clone().into());
             work(Client::connect_with(&self.addr, options.clone()).await?, options).await
         };

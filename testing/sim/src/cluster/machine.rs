@@ -8,7 +8,8 @@ use std::sync::Arc;
 use ed_raft::Time;
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::{self, Answer, Newcomer, Request, Stage, Volume};
-use edkv_core::rebalance::{Host, Preloader};
+use edkv_core::rebalance::{Host, Preloader, submit_admin_op};
+use edkv_core::recovery::versions_to_skip;
 use edkv_log::{Disk, FreshnessMarker, Log, MemDisk, Options, Owner, Preload, Recovered};
 
 use super::commands::Run;
@@ -184,10 +185,20 @@ impl Cluster {
             is_named.then(|| Answer {
                 node: self.machines[other].name.clone(),
                 placement: Placement::clone(&placement),
-                peer: String::new(),
+                peer: placement.node(node.id().0).map(|it| it.peer.clone()).unwrap_or_default(),
+                asker_disks: node.witnesses.disks_of(&placement, name),
             })
         };
         self.reachable_from(id).filter_map(answer).collect()
+    }
+
+    /// Only the meta group's leader takes the operation.
+    fn report_versions_to_skip(&self, id: MachineId) {
+        let Some((node, op)) = self.node(id).and_then(|node| Some((node, versions_to_skip(node)?))) else { return };
+        let hosts = self.reachable_from(id).map(|(_, other)| other).chain([node]);
+        for host in hosts.filter(|other| other.placement().cluster_id == node.placement().cluster_id) {
+            drop(submit_admin_op(host, &op, None));
+        }
     }
 
     fn ask_to_join(&mut self, id: MachineId) {
@@ -288,6 +299,7 @@ impl Cluster {
         }
         let (frames, placement) = (process.round(), process.node.placement());
         self.notice(&placement);
+        self.report_versions_to_skip(id);
         frames.into_iter().for_each(|(to, frame)| self.send(id, to, |_, _| frame));
         if self.rng.percent(20) {
             self.gossip(id, &placement);

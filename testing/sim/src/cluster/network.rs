@@ -103,8 +103,8 @@ impl Cluster {
                 }
                 // A real node asks its members at most once a second.
                 if self.now.0.is_multiple_of(20 * TICK.as_nanos() as u64) || self.rng.clone().percent(2) {
-                    follow_refounding(caller, &self.query_placements(from));
-                    follow_refounding(listener, &self.query_placements(to));
+                    follow_refounding(caller, caller.witnesses.disk(), &[], &self.query_placements(from));
+                    follow_refounding(listener, listener.witnesses.disk(), &[], &self.query_placements(to));
                 }
                 self.stats.count(Count::OtherClusterCalls);
             }

@@ -35,6 +35,8 @@ pub(super) struct Process {
     round: Round,
     planning: Planning,
     reconciling: Reconciling,
+    /// By group, the leader that the replica knew at its last poll. As in the server, only a change is reported.
+    leaders_at_last_poll: BTreeMap<u32, Option<LeaderInfo>>,
     /// The checkpoint that has begun, with its group.
     checkpoint: Option<(u32, Checkpoint)>,
     /// The grants that wait for the next round.
@@ -124,6 +126,7 @@ impl Process {
             log,
             planning: Planning::default(),
             reconciling: Reconciling::default(),
+            leaders_at_last_poll: BTreeMap::new(),
             checkpoint: None,
             grants: RefCell::default(),
             taker: RefCell::default(),
@@ -202,7 +205,10 @@ impl Process {
             let due = self.round.poll(replica, conditions);
             control.note_poll(replica, due);
             self.node.detector.note_poll(replica, self.node.now());
-            LeaderInfo::of(replica).into_iter().for_each(|leader_info| self.node.leaders.learn(leader_info));
+            let leader_info = LeaderInfo::of(replica);
+            if self.leaders_at_last_poll.insert(shard, leader_info) != Some(leader_info) {
+                leader_info.into_iter().for_each(|leader_info| self.node.leaders.learn(leader_info));
+            }
             self.round.deliver(shard, |to, peer_message| frames.push((to, Frame::PeerMessage { shard, peer_message })));
         }
         frames

@@ -2,6 +2,8 @@
 
 pub(crate) mod cluster_identity;
 mod disks_of_other_clusters;
+mod earlier_orders;
 pub(crate) mod lost_majorities;
+mod mistakes;
 mod old_disks;
 mod returning_machines;

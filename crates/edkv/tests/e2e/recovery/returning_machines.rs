@@ -24,7 +24,7 @@ fn ever_confirm_a_put(nodes: &[&Node]) -> bool {
 }
 
 /// The copy of the member file that outlasts a reboot. The machines of a test share its directory.
-fn lasting_member_file(cluster: &Cluster, node: &Node) -> Result<PathBuf> {
+pub(super) fn lasting_member_file(cluster: &Cluster, node: &Node) -> Result<PathBuf> {
     let in_memory = member_files(&node.runtime_dir())?.pop().context("the node has no member file")?;
     Ok(cluster.dir().join(in_memory.strip_prefix(node.runtime_dir())?))
 }
@@ -52,11 +52,11 @@ fn with_a1_in_no_placement(is_c0_new: bool) -> Result<Cluster> {
 }
 
 /// Recovers the cluster, and returns its new id.
-fn recover(cluster: &Cluster) -> Result<ClusterId> {
+pub(super) fn recover(cluster: &Cluster) -> Result<ClusterId> {
     recover_with(cluster, &[])
 }
 
-fn recover_with(cluster: &Cluster, flags: &[&str]) -> Result<ClusterId> {
+pub(super) fn recover_with(cluster: &Cluster, flags: &[&str]) -> Result<ClusterId> {
     let printed = edkv(cluster, &[&["recover", "--yes", "--timeout=60s"], flags].concat(), 0)?;
     let line = printed.lines().find_map(|line| line.strip_prefix("id = ")).context("it printed no id")?;
     Ok(line.trim_matches('"').parse()?)
@@ -70,7 +70,7 @@ fn confirm_a_put_for(cluster: &Cluster, nodes: &[&Node], id: ClusterId) -> Resul
 }
 
 /// Restarts `nodes` with `id` in their cluster files.
-fn restart_with_id(cluster: &Cluster, nodes: &[&Node], id: ClusterId) -> Result<()> {
+pub(super) fn restart_with_id(cluster: &Cluster, nodes: &[&Node], id: ClusterId) -> Result<()> {
     fs::write(cluster.file_path(), format!("id = \"{id}\"\n{}", cluster.file().to_toml()))?;
     nodes.iter().for_each(|node| node.kill());
     start_listening(nodes)
@@ -291,19 +291,18 @@ async fn machines_that_were_given_up_mislead_no_client_of_the_new_history_and_yi
             Ok(committed(a0)? >= committed(b0)?.max(committed(c0)?))
         })
     };
-    recover_and_bring_back(&cluster, put).await?;
+    let id = recover_and_bring_back(&cluster, put).await?;
     ensure!(ever_confirm_a_put(&[b0, c0]), "nothing can have told b0 and c0 of the recovery");
     let answer = client.get_durable(&key).await;
     assert!(answer.is_err(), "{answer:?}");
 
     start_listening(&[a0])?;
-    wait_for("the old history to be given up", || {
+    wait_until("the old history to stop", || {
         let statuses = [b0.status()?, c0.status()?];
         let mut replicas = statuses.iter().flat_map(|it| it.replicas.iter().chain(&it.meta_group));
-        ensure!(replicas.all(|it| it.history.is_none()), "{statuses:?}");
-        Ok(())
+        Ok(replicas.all(|it| it.life == LifeStatus::Waiting))
     })?;
-    edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s", &format!("--cluster-id={id}")], 0)?;
     assert_eq!(Router::new(&cluster).call(&["GET", &key])?, bulk("paid"));
     Ok(())
 }

@@ -197,8 +197,12 @@ async fn a_node_takes_no_placement_from_a_stranger_at_a_members_address() -> Res
         (TcpListener::bind(cluster.node("b0").addresses().listen_peer).await?, with_stranger(&cluster)?);
     let own = identity(&cluster.secrets().context("it is secure")?.authority.issue("z9.lab.edkv")?)?;
     for claimed in ["b0", "z9"] {
-        let answer =
-            serde_json::to_string(&Answer { node: claimed.into(), placement: placement.clone(), peer: String::new() })?;
+        let answer = serde_json::to_string(&Answer {
+            node: claimed.into(),
+            placement: placement.clone(),
+            peer: String::new(),
+            asker_disks: Vec::new(),
+        })?;
         let answers = Cell::new(0);
         let answer_one = async |mut call: TcpStream| {
             let greeting = line(&mut call).await?;
@@ -257,8 +261,12 @@ async fn one_certificate_does_not_pass_for_two_nodes_that_vouch_for_each_other()
                     break (call, greeting);
                 }
             };
-            let answer =
-                serde_json::to_string(&Answer { node: id.into(), placement: forged.clone(), peer: String::new() })?;
+            let answer = serde_json::to_string(&Answer {
+                node: id.into(),
+                placement: forged.clone(),
+                peer: String::new(),
+                asker_disks: Vec::new(),
+            })?;
             let answer_one = async {
                 line(&mut call).await?;
                 call.write_all(format!("proceed {id}\n").as_bytes()).await?;
