@@ -229,8 +229,9 @@ impl Placement {
     pub fn ends_a_majority_of(&self, other: &Self, nodes: &BTreeSet<u32>) -> bool {
         other.groups().any(|(group, theirs)| {
             let goes_on = |ours: History| !ours.is_closed() && ours.id == theirs.history.id;
-            !theirs.history.is_closed()
-                && !(self.has_group(group) && goes_on(self.group(group).history))
+            let is_kept = self.has_group(group) && goes_on(self.group(group).history);
+            !is_kept
+                && !theirs.history.is_closed()
                 && theirs.holders().filter(|it| nodes.contains(it)).count() > theirs.replicas.len() / 2
         })
     }

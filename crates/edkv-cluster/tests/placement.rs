@@ -319,6 +319,18 @@ fn a_refounding_holds_only_what_its_parent_had_until_its_meta_group_works() {
 }
 
 #[test]
+fn only_a_recovered_cluster_skips_versions_and_only_those_that_it_has_yet_to_reach() {
+    let file = cluster(4, 3, &[1, 1, 1], &[]);
+    let first = Placement { cluster_version: edkv_wire::Version::FOURTH, ..Placement::initial(&file) };
+    let recovered = first.refounded(ClusterId(7), 3).establish().unwrap();
+    let skip = |placement: &Placement, version| placement.apply(&AdminOp::SkipPast(version));
+    assert_eq!(skip(&recovered, recovered.version), Ok(None));
+    let later = recovered.version + 20;
+    assert_eq!(skip(&recovered, later), Ok(Some(Placement { version: later + 1, ..recovered.clone() })));
+    assert!(skip(&recovered, u64::MAX).is_err() && skip(&first, later).is_err());
+}
+
+#[test]
 fn only_the_run_that_closed_a_shard_last_can_open_it() {
     let first = Placement::initial(&cluster(4, 3, &[1, 1, 1], &[]));
     let close =
