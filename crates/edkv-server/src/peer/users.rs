@@ -126,6 +126,12 @@ pub(crate) async fn change_setting(
     Ok(())
 }
 
+/// Offers the node's own `op` to the meta group, for a limited time. The caller looks afterwards whether it is still needed.
+pub(super) async fn submit(host: LocalHost, op: AdminOp) {
+    let name = OrderName { id: clock::entropy(), after: host.cluster.placement().version };
+    _ = tokio::time::timeout(TIME_LIMIT, store_op(host, op, name)).await;
+}
+
 fn unknown(why: &str) -> ErrorReply {
     ErrorReply::Unknown(format!("{why}; send the command again").into())
 }
