@@ -655,3 +655,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3562 [A slow disk raised its own ceiling](3562-a-slow-disk-raised-its-own-ceiling.md)
 - 3563 [Socket.IO published through random nodes](3563-socket-io-published-through-random-nodes.md)
 - 3564 [Tests that assumed a quick disk](3564-tests-that-assumed-a-quick-disk.md)
+- 3520 [A mistaken recovery emptied the sound cluster](3520-a-mistaken-recovery-emptied-the-sound-cluster.md): one case is open.
+- 3521 [A recovery took a slow node for an absent one](3521-a-recovery-took-a-slow-node-for-an-absent-one.md)
+- 3522 [Two refoundings counted the same versions](3522-two-refoundings-counted-the-same-versions.md)
+- 3523 [A split never ended after a recovery](3523-a-split-never-ended-after-a-recovery.md)
