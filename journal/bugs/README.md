@@ -659,3 +659,11 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3521 [A recovery took a slow node for an absent one](3521-a-recovery-took-a-slow-node-for-an-absent-one.md)
 - 3522 [Two refoundings counted the same versions](3522-two-refoundings-counted-the-same-versions.md)
 - 3523 [A split never ended after a recovery](3523-a-split-never-ended-after-a-recovery.md)
+- 3480 [A start took gigabytes](3480-a-start-took-gigabytes.md)
+- 3481 [A Python reply reached the wrong call](3481-a-python-reply-reached-the-wrong-call.md)
+- 3482 [Threads reordered a Python pipeline after a split](3482-threads-reordered-a-python-pipeline.md)
+- 3483 [Python hung in a signal's handler, and in a forked child](3483-python-hung-in-a-handler-or-a-child.md)
+- 3484 [A witness could not save, and said nothing](3484-a-witness-could-not-save-and-said-nothing.md)
+- 3485 [A failed region deposed the forced one](3485-a-failed-region-deposed-the-forced-one.md)
+- 3486 [A full disk kept a spare file](3486-a-full-disk-kept-a-spare-file.md)
+- 3487 [Ids on a full node](3487-ids-on-a-full-node.md): partly open.

@@ -199,7 +199,7 @@ fn a_follower_keeps_no_version_of_a_collection_that_a_small_write_has_replaced()
         line(command, count, |i| format!("driver:{}{suffix}", (round * count + i) * 7919 % 20_000))
     };
     let expiry = |round| members(&format!("HEXPIRE k {} FIELDS 5", 100 + round), 5, round, "");
-    let cases: [(&str, &str, &dyn Fn(usize) -> String); 5] = [
+    let cases: [(_, _, &dyn Fn(usize) -> String); 5] = [
         ("HSET k", " free", &|round| members("HSET k", 5, round, " busy")),
         ("HSET k", " free", &expiry),
         ("SADD k", "", &|round| members("SREM k", 5, round, "")),
