@@ -29,6 +29,22 @@ class Failing(Cluster):
                 is_queueing = words == [b"MULTI"] or (is_queueing and words != [b"EXEC"])
 
 
+class Ending(Cluster):
+    """The first try of a put meets a primary that has ended for a switchover."""
+
+    tries = 0
+
+    def _serve(self, node: bytes, connection: socket.socket) -> None:
+        with suppress(OSError, ValueError), connection, connection.makefile("rb") as stream:
+            while True:
+                words = [stream.read(int(stream.readline()[1:]) + 2)[:-2] for _ in range(int(stream.readline()[1:]))]
+                self.tries += words[0] == b"ED.SET"
+                if words[0] == b"ED.SET" and self.tries == 1:
+                    connection.sendall(b"-READONLY this cluster's standby is taking over; write there\r\n")
+                else:
+                    connection.sendall(resp(self._answer(words)))
+
+
 class OddReplies(unittest.IsolatedAsyncioTestCase):
     async def connect(self, cluster: Cluster) -> edkv.AsyncClient:
         client = edkv.AsyncClient(cluster.seed, timeout=PATIENCE, reply_timeout=PATIENCE, suspect_after=PATIENCE)
@@ -40,6 +56,11 @@ class OddReplies(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(edkv.Incomplete) as raised:
             await transaction.execute()
         self.assertIsInstance(raised.exception.results[0], edkv.Rejected)
+
+    async def test_a_put_that_a_switchover_has_refused_is_sent_again(self) -> None:
+        cluster = Ending(self)
+        await (await self.connect(cluster)).put("fare", "200")
+        self.assertEqual(cluster.tries, 2)
 
     async def test_a_scripts_longest_error_says_that_the_script_has_written(self) -> None:
         cluster = Failing(self)

@@ -22,6 +22,7 @@ use edkv_cluster::regions::SourceCluster;
 use edkv_core::framing;
 use edkv_core::standby::relay::{Reply, Request, Taken, Wish};
 use edkv_wire::resp;
+use edkv_wire::standby::Role;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -82,13 +83,14 @@ pub(crate) async fn relay_for_ever(host: LocalHost, security: &'static Security)
 }
 
 /// Closes every client's connection when the node stops showing the id that they have taken, so that they look for a node
-/// that shows it.
+/// that shows it. In a switchover the writes that wait will survive, so their replies leave first.
 pub(crate) async fn dismiss_clients_for_ever(host: LocalHost, clients: &'static Clients) {
     let (mut placements, mut shown) = (host.cluster.placements(), host.cluster.desk.ids());
     loop {
         let (ids, due) = (host.cluster.desk.ids(), placements.borrow_and_update().ids_for_clients());
         if shown.last().is_some_and(|taken| !ids.contains(taken)) {
-            clients.all().iter().for_each(|client| client.kill());
+            let has_ended = Role::under(host.cluster.placement().settings.role) == Role::Ended;
+            clients.all().iter().for_each(|client| if has_ended { client.retire() } else { client.kill() });
         }
         *host.cluster.id_for_clients.lock() = ids.last().copied();
         shown = ids;

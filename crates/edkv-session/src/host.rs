@@ -253,6 +253,8 @@ pub struct Observed<'a> {
     pub keys: Args<'a>,
     /// Whether the command came to the replica address.
     pub is_on_replica: bool,
+    /// Whether the command is `ED.ONCE`, or is queued in a transaction that has one so far.
+    pub has_id: bool,
     /// The request's size on the wire.
     pub request_bytes: usize,
     /// The size of the reply, as far as that has been written.

@@ -13,6 +13,9 @@ pub const RECEIPT_IN_ERROR: &str = "; receipt ";
 /// The `ERR` by which a node tells one of our clients that the write which it asks about has not come.
 pub const NEVER_APPLIED: &str = "the write has not been applied, and never will be";
 
+/// The error of a primary that has ended for a switchover. Our clients send the request again, to the new primary.
+pub const TAKING_OVER: &str = "READONLY this cluster's standby is taking over; write there";
+
 /// An error as a node sends it. `Display` gives the text on the wire, without the leading `-`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ErrorReply {

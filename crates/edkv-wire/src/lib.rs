@@ -21,7 +21,7 @@ pub mod status;
 mod topology;
 mod version;
 
-pub use error::{ErrorReply, Loss, NEVER_APPLIED, RECEIPT_IN_ERROR};
+pub use error::{ErrorReply, Loss, NEVER_APPLIED, RECEIPT_IN_ERROR, TAKING_OVER};
 pub use events::EventClasses;
 pub use feed::{BadFeedId, FeedHalf, FeedId, FeedSplit, feed_name, history_of_feed, is_feed_name};
 pub use receipt::{BadReceipt, Receipt, ReceiptText};

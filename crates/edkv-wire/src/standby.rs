@@ -77,6 +77,8 @@ pub struct StandbyStatus {
     pub is_needed: bool,
     /// Whether the standby has just asked, and has acked a whole copy and the rule for durable keys.
     pub is_ready: bool,
+    /// Whether the reply to a write waits for the standby's ack.
+    pub is_awaited: bool,
 }
 
 impl crate::Receipt {

@@ -24,6 +24,7 @@ ID_BYTES = 256
 """The most that an id adds to a request, besides a second copy of its key."""
 ERROR_WITH_RECEIPT = re.compile(r"(.*); receipt ([0-9a-f]+(?:-[0-9]+){3})")
 AFTER_WRITES = "; the script's earlier writes stay"
+TAKING_OVER = "this cluster's standby is taking over; write there"
 NOT_SENT = NotApplied("no leader could be reached in time")
 
 
@@ -191,6 +192,8 @@ def _classify(error: Exception) -> Exception:
             return Unanswered(f"the node said {error}")
         case "LOST":
             return _lost(error)
+        case _ if str(error).removeprefix("READONLY ") == TAKING_OVER:
+            return NotApplied(f"the node said {error}")
         case "NOPERM":
             return Rejected(f"NOPERM {error}")
         case _:

@@ -413,6 +413,10 @@ impl Router {
     /// Completes or requeues a call that got a reply. This is the only place that decides which.
     fn conclude(&mut self, call: Call, node: NodeId, reply: Result<Decoded, ErrorReply>, now: Instant) {
         let (queue, shard) = (&mut self.queues[QueueId::of(&call)], call.shard);
+        let reply = reply.map_err(|error| match error {
+            ErrorReply::Other(words) if words == edkv_wire::TAKING_OVER => ErrorReply::TryAgain(words),
+            error => error,
+        });
         let reply = match call.id.as_ref().filter(|_| call.is_question()) {
             None => reply,
             Some(id) => match id.judge(shard, reply) {

@@ -49,6 +49,15 @@ async fn refused_writes_are_sent_again_in_order_before_later_ones() {
 }
 
 #[tokio::test]
+async fn a_put_that_a_switchover_has_refused_is_sent_again() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let put = client.put(X, "1");
+    fake.next().await.fail(edkv_wire::TAKING_OVER);
+    fake.expect("a", &["ED.SET", X]).await.succeed("0-1-1");
+    put.await.unwrap();
+}
+
+#[tokio::test]
 async fn a_refused_write_never_lands_on_top_of_a_later_one() {
     for later_is_answered in [true, false] {
         let (mut fake, client) = Fake::with_client(patient()).await;

@@ -27,7 +27,9 @@ pub struct Once {
     pub is_hidden: bool,
     /// What to do if the shard does not have the id.
     pub if_new: IfNew,
-    /// Set if this is a repeat of a write that is not hidden. The id of such a write keeps its receipt, ahead of its reply.
+    /// Whether the client is given a receipt. The id then keeps that, ahead of its reply.
+    pub has_receipt: bool,
+    /// The receipt that the id keeps, once the request has run.
     pub first_receipt: Cell<Option<Receipt>>,
 }
 
@@ -46,9 +48,16 @@ pub enum IfNew {
 }
 
 impl Once {
-    /// Like [`Shard::serve`].
+    /// Like [`Shard::serve`]. `shown` makes the client's receipt of a place in the log.
     #[inline(never)]
-    pub fn serve(&self, shard: &mut Shard, now: Now, request: Request, out: &mut Writer) -> Result<Outcome, Unserved> {
+    pub fn serve(
+        &self,
+        shard: &mut Shard,
+        now: Now,
+        request: Request,
+        shown: &dyn Fn(&Shard, Receipt) -> Receipt,
+        out: &mut Writer,
+    ) -> Result<Outcome, Unserved> {
         // Our clients give ids once the node's placement has version 4, and its shards hear of that a moment later.
         if !self.is_hidden && shard.cluster_version < Version::FOURTH {
             return Err(shard.serving(now).err().unwrap_or(Refusal::Settling).into());
@@ -61,6 +70,7 @@ impl Once {
         };
         let next_index = shard.replica.last().index.0 + 1;
         let receipt = shard.serving(now).ok().map(|it| Receipt { index: next_index, ..it });
+        let receipt = receipt.map(|place| if self.has_receipt { shown(shard, place) } else { place });
         let is_confined = self.is_hidden && shard.is_remote() && !mutant::on("repeat-a-write-to-a-plain-key");
         let durable = is_confined.then(|| shard.store.durable_patterns());
         let Request { program, work, writer, user, link, ran } = request;
@@ -102,7 +112,9 @@ impl Once {
         let mut kept = Vec::new();
         if self.is_hidden {
             keys.hide();
-        } else {
+        }
+        if self.has_receipt {
+            self.first_receipt.set(Some(receipt));
             let Receipt { history, shard, epoch, index } = receipt;
             kept = postcard::to_extend(&(history, shard, epoch, index), kept).expect("a vector takes any numbers");
         }
@@ -113,7 +125,7 @@ impl Once {
 
     /// Takes the receipt out of the first reply, which `out` has from `start`.
     fn take_first_receipt(&self, out: &mut Writer, start: usize) {
-        if !self.is_hidden
+        if self.has_receipt
             && let Ok(((history, shard, epoch, index), reply)) = postcard::take_from_bytes(&out.as_bytes()[start..])
         {
             let reply = reply.to_vec();

@@ -70,6 +70,11 @@ impl Shard {
         if self.fence.admits(writer) { Ok(()) } else { Err(self.fence.refusal(writer)) }
     }
 
+    /// Whether the shard has [ended](Role::Ended) for a switchover. Its standby then still acks.
+    pub fn has_ended(&self) -> bool {
+        Role::under(self.store.role()) == Role::Ended
+    }
+
     pub(super) fn log_role(&mut self, now: Now) {
         let Some(term) = self.leading.as_ref().map(|it| it.term.0) else { return };
         let Some(order) = self.fence.to_propose(term) else { return };
@@ -485,8 +490,7 @@ impl Shard {
     }
 
     pub(super) fn copy_status(&self, now: Now) -> Option<CopyStatus> {
-        let has_ended = Role::under(self.store.role()) == Role::Ended;
-        let progress = *self.store.progress().filter(|_| self.leading.is_some() && !has_ended)?;
+        let progress = *self.store.progress().filter(|_| self.leading.is_some() && !self.has_ended())?;
         let status = |intake: &Intake| intake.status(&self.store, now.time, self.wall_time(now).latest_ms);
         Some(
             self.intake.as_deref().map_or_else(|| status(&Intake::new(Default::default(), progress, now.time)), status),

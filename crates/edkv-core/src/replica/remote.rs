@@ -147,10 +147,10 @@ impl Remote<'_> {
         !self.store.is_remote() || self.ack().is_some_and(|ack| ack.rule_version >= version)
     }
 
-    pub(super) fn status(&self, now: Time) -> Option<StandbyStatus> {
+    pub(super) fn status(&self, now: Time, is_awaited: bool) -> Option<StandbyStatus> {
         let is_silent = self.acks.is_silent(now);
         let is_ready = !is_silent && self.ack().is_some_and(|ack| self.is_covered_by(ack));
-        let status = StandbyStatus { is_needed: self.store.is_remote(), is_ready };
+        let status = StandbyStatus { is_needed: self.store.is_remote(), is_ready, is_awaited };
         (self.replica.leading().is_some() && (self.acks.link().is_some() || status.is_needed)).then_some(status)
     }
 }

@@ -120,7 +120,7 @@ impl Fence {
                     "READONLY this shard is stopped, in a change of role or after a recovery; `edkv promote` opens it to \
                      clients, and `edkv follow` to an import"
                 }
-                Role::Ended => "READONLY this cluster's standby is taking over; write there",
+                Role::Ended => edkv_wire::TAKING_OVER,
                 Role::COPYING => "READONLY this cluster is a standby of another, and takes no writes until `edkv promote`",
                 Role::RESTORING => "READONLY this cluster is a standby of an archive, and takes no writes until `edkv promote`",
                 Role::Following(_) if writer == Writer::CLIENT => {

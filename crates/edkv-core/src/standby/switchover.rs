@@ -89,8 +89,11 @@ pub fn next_move(source: &Side, standby: &Side, waited: Duration) -> Result<Move
         }
         (Role::COPYING, Some(next_link)) => {
             standby.check_copies(|shard, copy| {
-                let end = source.leaders[shard as usize].map(|it| it.commit_index);
-                copy.position.map(|it| it.index) >= end || mutant::on("switch-before-the-end")
+                let leader = source.leaders[shard as usize];
+                // A stopped standby acks nothing, so the last writes would survive without their replies.
+                let is_awaited = leader.and_then(|it| it.standby).is_some_and(|it| it.is_awaited);
+                let has_all = copy.position.map(|it| it.index) >= leader.map(|it| it.commit_index);
+                (has_all && !is_awaited) || mutant::on("switch-before-the-end")
             })?;
             let (id, is_remote) = (next_link.twin(), theirs.settings.is_remote());
             Ok(Move::Halt(AdminOp::Region(RegionChange::Halt { id, is_remote, seen })))

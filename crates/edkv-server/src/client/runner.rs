@@ -98,7 +98,7 @@ impl Runner {
         began: Time,
         ahead: Option<Ahead<commands::Context>>,
     ) -> io::Result<Ran> {
-        if self.session.caller.is_killed() {
+        if self.session.caller.is_killed() || (self.session.caller.is_retired() && !self.session.retire()) {
             return Err(io::Error::other("it was killed"));
         }
         let has_waited = self.after_pause.take().is_some();

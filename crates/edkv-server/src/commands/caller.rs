@@ -92,6 +92,11 @@ impl Caller {
         self.client.is_killed()
     }
 
+    /// Whether the cluster is handing over to its standby.
+    pub(crate) fn is_retired(&self) -> bool {
+        self.client.is_retired()
+    }
+
     /// Whether a backup is keeping a shard's snapshot alive.
     pub(crate) fn holds_snapshot(&self) -> bool {
         self.backup.as_deref().is_some_and(Backup::holds_snapshot)

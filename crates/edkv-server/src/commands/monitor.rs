@@ -35,7 +35,8 @@ pub(super) fn show(monitors: &Monitors, cluster: &Cluster, client: &Client, comm
         return;
     }
     // A line leaves before its write is durable.
-    let flags = if may_write_durable_key(cluster, client, command) { Flags::NONE } else { command.flags };
+    let flags =
+        if command.has_id || may_write_durable_key(cluster, client, command) { Flags::NONE } else { command.flags };
     let args = without_secrets(flags, command.args.iter().copied());
     let is_whole = command.request_bytes <= MAX_WHOLE_BYTES;
     let args = if is_whole { args.map(<[u8]>::to_vec).collect() } else { abridge(args, command.args.len()) };

@@ -50,6 +50,7 @@ pub(crate) struct Client {
     pub(crate) forwarded_until: Mutex<Time>,
     is_killed: AtomicBool,
     is_dismissed: AtomicBool,
+    is_retired: AtomicBool,
     task: Mutex<Waker>,
 }
 
@@ -140,6 +141,7 @@ impl Clients {
             forwarded_until: Mutex::new(Time::ZERO),
             is_killed: AtomicBool::new(false),
             is_dismissed: AtomicBool::new(false),
+            is_retired: AtomicBool::new(false),
             task: Mutex::new(Waker::noop().clone()),
         });
         self.open.lock().insert(client.id, client.clone());
@@ -186,6 +188,16 @@ impl Client {
         if !self.is_dismissed.swap(true, Relaxed) {
             self.wake();
         }
+    }
+
+    /// Tells the connection to run no more requests, and to close once the earlier ones are answered.
+    pub(crate) fn retire(&self) {
+        self.is_retired.store(true, Relaxed);
+        self.wake();
+    }
+
+    pub(crate) fn is_retired(&self) -> bool {
+        self.is_retired.load(Relaxed)
     }
 
     pub(crate) fn is_dismissed(&self) -> bool {

@@ -97,10 +97,11 @@ pub(crate) fn run_with_receipt<N: Node>(
     let kind = match error {
         None => {
             // A repeat names the write's own entry, but waits in the present epoch. Nobody confirms a receipt from before a
-            // recovery or a promotion, and the present one covers the write too.
-            let first = call.routing.once.as_ref().and_then(|once| once.first_receipt.get());
-            let shown = first.filter(|first| first.history == call.ran.receipt.history).unwrap_or(receipt);
-            call.out().receipt(shown);
+            // recovery or a promotion, so our own clients then get the present one. A library may sync later writes from it.
+            let first = call.routing.once.as_ref().and_then(|once| {
+                once.first_receipt.get().filter(|first| once.is_hidden || first.history == call.ran.receipt.history)
+            });
+            call.out().receipt(first.unwrap_or(receipt));
             if writes { Kind::DurableWrite } else { Kind::DurableRead }
         }
         Some(error) if is_durable && tells_of_data(&error) => {

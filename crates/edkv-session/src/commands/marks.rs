@@ -126,10 +126,13 @@ pub(super) fn receipts_of_transaction<N: Node>(call: &mut Call<N>, steps: &Steps
 #[inline(never)]
 fn cover_kin<N: Node>(call: &mut Call<N>) -> Receipt {
     call.streak.end();
-    let (node, place) = (call.node, call.ran.receipt);
-    let shard = node.lock(place.shard);
-    let kin = shard.as_deref().map_or_else(|| node.kin_of(place.shard), |shard| kin_of(node, shard));
-    let coverage = |kin| Coverage::of_mark(place, shard.as_deref(), kin, &node.recent_counts(kin));
+    with_kin(call.node, call.node.lock(call.ran.receipt.shard).as_deref(), call.ran.receipt)
+}
+
+/// The receipt of a command at `place` in `shard`, which covers that shard's relatives too.
+pub(crate) fn with_kin(node: &impl Node, shard: Option<&Shard>, place: Receipt) -> Receipt {
+    let kin = shard.map_or_else(|| node.kin_of(place.shard), |shard| kin_of(node, shard));
+    let coverage = |kin| Coverage::of_mark(place, shard, kin, &node.recent_counts(kin));
     kin.map_or(place, |kin| coverage(kin).for_command().at(place))
 }
 

@@ -86,20 +86,22 @@ impl<'a> Request<'a> {
     fn around<'w, N: Node>(
         &self,
         call: &mut Call<N>,
-        slot: u16,
+        (slot, has_receipt): (u16, bool),
         commands: impl Iterator<Item = Args<'w>>,
         run: impl FnOnce(&mut Call<N>) -> Result,
     ) -> Result {
         // The first reply is kept as it was written.
         let protocol: &[u8] = if call.out().protocol() == Protocol::Resp2 { b"2" } else { b"3" };
-        // That of our own clients is kept with its receipt.
-        let form = [protocol.into()].into_iter().chain(self.of_own_client.map(|_| b"receipt".into()));
+        // A reply that has a receipt is kept with that.
+        let kept: &[u8] = if self.of_own_client.is_some() { b"receipt" } else { b"shown receipt" };
+        let form = [protocol.into()].into_iter().chain(has_receipt.then(|| kept.into()));
         let words = commands.flat_map(words_of).chain(form);
         call.routing.once = Some(Box::new(Once {
             id: WriteId::new(slot, call.user.grant.name(), self.id, words),
             lifetime_ms: self.seconds * 1000,
             is_hidden: self.of_own_client.is_none(),
             if_new: self.of_own_client.unwrap_or(IfNew::Run),
+            has_receipt,
             first_receipt: None.into(),
         }));
         let result = run(call);
@@ -151,7 +153,13 @@ fn once<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     } else if request.of_own_client.is_some() && !(is_durable && call.routing.dialect == Dialect::Edkv) {
         return Err(bad_input("FIRST and AGAIN are for the DURABLE writes of edkv's own clients"));
     }
-    request.around(call, own_slot, [inner].into_iter(), |call| dispatch::run(call, command, inner, None))
+    let has_receipt = matches!(command.handler, Handler::Data(data) if data.has_receipt);
+    request.around(call, (own_slot, has_receipt), [inner].into_iter(), |call| dispatch::run(call, command, inner, None))
+}
+
+/// Whether the request that has just run is `ED.ONCE`, or has been queued behind one.
+pub(crate) fn covers_request<N: Node>(call: &Call<N>) -> bool {
+    call.command_name() == NAME || call.transaction.has_id
 }
 
 /// Checks an `ED.ONCE` inside `MULTI`.
@@ -181,7 +189,12 @@ pub(super) fn around_transaction<N: Node>(
             let (args, commands) = (steps.at(position).args(), Vec::from_iter(others().map(|step| step.args())));
             // The reply has the place of the `OK`.
             let place: Args = &[b"exec", &position.to_string().into_bytes()];
-            return Request::parse(&args)?.around(call, slot, commands.iter().map(|it| &it[..]).chain([place]), run);
+            return Request::parse(&args)?.around(
+                call,
+                (slot, false),
+                commands.iter().map(|it| &it[..]).chain([place]),
+                run,
+            );
         }
         _ => "beside one ED.ONCE, a transaction must have commands on keys or scripts, and no others",
     };

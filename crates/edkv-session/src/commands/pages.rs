@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use ed_raft::Time;
 use edkv_core::errand::{Answer, Errand, Page};
 use edkv_store::{Scan, Work};
 use edkv_wire::{ErrorReply, SlotMap};
@@ -14,6 +15,18 @@ use crate::{Call, Node, Result, Stop, Suspended};
 pub(crate) struct SentErrand {
     shard: u32,
     answer: Arc<OnceLock<Answer>>,
+    /// The answer is awaited until then.
+    deadline: Time,
+}
+
+impl SentErrand {
+    /// Suspends the command, or refuses it if its budget is spent.
+    fn wait<N: Node>(&self, call: &mut Call<N>) -> Stop {
+        match call.may_wait_until(self.deadline) {
+            true => Stop::Suspend(Suspended::OnErrands),
+            false => unreachable_leader(call, self.shard),
+        }
+    }
 }
 
 /// One step of a scan of one shard.
@@ -33,8 +46,8 @@ impl Step<'_> {
         mut found: impl FnMut(&[u8]),
     ) -> Result<Page> {
         let Self { shard, cursor, scan } = self;
-        if sent.as_ref().is_some_and(|it| it.answer.get().is_none()) {
-            return Err(Stop::Suspend(Suspended::OnErrands));
+        if let Some(open) = sent.as_ref().filter(|it| it.answer.get().is_none()) {
+            return Err(open.wait(call));
         }
         let answered = sent.take().filter(|it| it.shard == shard);
         if let Some(Answer::Page(page, keys)) = answered.as_ref().and_then(|it| it.answer.get()) {
@@ -46,8 +59,8 @@ impl Step<'_> {
             answered.map_or(Ok(()), |_| may_try_again(call, shard))?;
             let errand = Errand::scan(cursor, scan, grant.actor().name);
             let answer = call.node.send_errand(leader, shard, errand, call.wakeups.for_suspended());
-            *sent = Some(SentErrand { shard, answer });
-            return Err(Stop::Suspend(Suspended::OnErrands));
+            let deadline = call.budget().end_of_wait(call.now.time, Time::NEVER);
+            return Err(sent.insert(SentErrand { shard, answer, deadline }).wait(call));
         }
         let (slot, refusals) = (call.node.first_slot(shard), call.routing.batch.refusals());
         let mut user = grant.actor();

@@ -56,6 +56,8 @@ pub(crate) struct Transaction {
     queued: Steps,
     /// Whether any of those may write.
     may_write: bool,
+    /// Whether one of them is `ED.ONCE`.
+    pub(super) has_id: bool,
     /// When the shard of `slot` was last found to need no redirection.
     routed_at: Option<Time>,
     /// A command was refused while queueing, so `EXEC` must reply `EXECABORT`.
@@ -301,6 +303,7 @@ fn enter_to_watch<'a, N: Node>(call: &mut Call<'a, N>, slot: u16) -> Result<N::L
 /// Queues a command inside `MULTI`.
 pub(crate) fn enqueue<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args, key: Option<&FirstKey>) -> Result {
     let action = check_for_queue(call, command, args, key).inspect_err(|_| call.transaction.mark_failed())?;
+    call.transaction.has_id |= matches!(action, Action::Once);
     call.transaction.queued.push(action, args);
     call.transaction.may_write |= forwarding::writes(command);
     call.out().queued();

@@ -57,6 +57,18 @@ pub(crate) fn is_pop(name: &str) -> bool {
     ["pop", "popmin", "popmax", "getdel"].iter().any(|end| name.ends_with(end))
 }
 
+/// Whether the `reply` of the write `name` may have data that the write has removed or overwritten. Any string may be such,
+/// unless it is a receipt, or the command only ever returns what it has stored.
+fn may_be_only_copy(name: &str, reply: &[u8]) -> bool {
+    let mut lines = reply.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
+    while lines.any(|line| matches!(line, [b'$', b'1'..=b'9', ..])) {
+        if lines.next().is_none_or(|string| Receipt::parse(string).is_err()) {
+            return !matches!(name, "xadd" | "incrbyfloat" | "hincrbyfloat" | "zincrby" | "zadd");
+        }
+    }
+    false
+}
+
 /// Call before a write is [concluded](conclude), with whether it `has_popped`.
 pub(super) fn note_pop<N: Node>(call: &mut Call<N>, has_popped: impl FnOnce() -> bool) {
     if call.ran.withhold == Some(Withhold::Write) && has_popped() {
@@ -77,7 +89,11 @@ pub(super) fn conclude<N: Node>(call: &mut Call<N>, slot: u16, answer: Answer) -
 #[inline(never)]
 fn withhold<N: Node>(call: &mut Call<N>, slot: u16, receipt: Receipt, why: Withhold, answer: Answer) -> Result {
     let name = call.command_name();
-    note_pop(call, || is_pop(name));
+    // An id keeps a copy of the reply.
+    let has_taken = why == Withhold::Write
+        && call.routing.once.is_none()
+        && matches!(answer, Answer::From(start) | Answer::Final(start) if may_be_only_copy(name, &call.out().as_bytes()[start..]));
+    note_pop(call, || has_taken || is_pop(name));
     let must_wait = why != Withhold::Read
         || !call.pushes.outbox.drafts.is_empty()
         || call.replies.waiters().rev().any(|it| it.awaits_write_after(receipt));

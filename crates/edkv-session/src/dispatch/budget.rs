@@ -12,6 +12,7 @@ use ed_raft::Time;
 
 use super::{BRIEF_HOLD, Dialect};
 use crate::commands::withheld::is_pop;
+use crate::session::Ticket;
 use crate::{Call, Node};
 
 /// How long a Redis library's command is held at most. This outlasts a failover, and the stalls of a healthy cluster.
@@ -26,6 +27,8 @@ pub(crate) struct Budget {
     pub(crate) held_until: Time,
     /// The reply must leave by then. [`Time::NEVER`] if the client has no timeout.
     pub(crate) deadline: Time,
+    /// No wait lasts beyond this. [`Time::NEVER`] unless the library times whole pipelines, whose late requests add up.
+    cutoff: Time,
 }
 
 impl Budget {
@@ -40,9 +43,9 @@ impl Budget {
     }
 
     /// When a wait ends that begins `now`, and would last `until` then. A late request still gets the time that a healthy
-    /// shard needs.
+    /// shard needs, up to the cutoff.
     pub(crate) fn end_of_wait(self, now: Time, until: Time) -> Time {
-        until.min(self.deadline.max(now + BRIEF_HOLD / 2))
+        until.min(self.deadline.max(now + BRIEF_HOLD / 2)).min(self.cutoff)
     }
 }
 
@@ -56,7 +59,25 @@ impl<N: Node> Call<'_, N> {
     pub(crate) fn budget_from(&self, arrived: Time) -> Budget {
         let deadline = self.patience().map_or(Time::NEVER, |patience| arrived + patience);
         let hold = if self.routing.is_stopping { Duration::ZERO } else { self.hold_limit() };
-        Budget { arrived, held_until: deadline.min(self.held_since() + hold), deadline }
+        let of_pipeline = self.patience().filter(|_| self.routing.library.times_whole_pipelines);
+        let cutoff = of_pipeline.map_or(Time::NEVER, |patience| deadline + patience / 16);
+        Budget { arrived, held_until: deadline.min(self.held_since() + hold), deadline, cutoff }
+    }
+
+    /// When the running request must stop waiting for something that has no time limit of its own.
+    pub(crate) fn end_of_patience(&self) -> Time {
+        self.budget().end_of_wait(self.held_since(), Time::NEVER)
+    }
+
+    /// Whether a wait that ends at `until` may go on. If so, the session will be woken by then.
+    pub(crate) fn may_wait_until(&mut self, until: Time) -> bool {
+        let now = self.now.time;
+        // Waits come and go much faster than their alarms would.
+        if now < until && until < self.routing.alarm.unwrap_or(Time::NEVER) {
+            self.routing.alarm = Some(until);
+            self.node.wake_after(until - now, self.wakeups.on_drop(Ticket::Alarm));
+        }
+        now < until
     }
 
     /// When the node first tried the running request, or one that the request has waited behind.

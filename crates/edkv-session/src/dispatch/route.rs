@@ -19,10 +19,11 @@ pub(crate) use super::refusals::{check_order, redirect, refuse, reply};
 use super::refusals::{follows_unseen_refusal, may_be_sent_back, note_missed_deadline, note_refusal, send_back};
 use super::{BRIEF_HOLD, Dialect, Lull};
 use crate::commands::feed::Following;
+use crate::commands::marks;
 use crate::commands::replica::{self, Reader};
 use crate::commands::withheld::is_pop;
 use crate::libraries::Library;
-use crate::{Args, Call, Caller, Node, Result, Stop, Suspended};
+use crate::{Args, Call, Caller, Generation, Node, Result, Stop, Suspended};
 
 /// How soon a command first looks again whether the node has heard of a split. No placement wakes it.
 const SPLIT_POLL: Duration = Duration::from_millis(1);
@@ -36,6 +37,8 @@ pub(crate) struct Routing {
     pub(crate) dialect: Dialect,
     pub(crate) library: &'static Library,
     pub(crate) batch: Batch,
+    /// The session will be woken by then, to end the waits that have spent their budget.
+    pub(crate) alarm: Option<Time>,
     /// `Some` once the client has shown a library that [is forwarded](Library::is_forwarded), or may be phpredis.
     pub(crate) forwarding: Option<Box<crate::forwarding::Forwarding>>,
     /// The client is another node, for whose client this session [stands in](crate::forwarding::stand_in).
@@ -67,7 +70,7 @@ pub(crate) struct Routing {
     pub(crate) unsettled: Vec<Receipt>,
     /// The map by which the running command has listed the node's shards.
     pub(crate) listed_by: Option<SlotMap>,
-    pub(crate) generation: crate::Generation,
+    pub(crate) generation: Generation,
 }
 
 impl Routing {
@@ -156,7 +159,13 @@ fn run_as_leader<N: Node>(
     let request = Request { program, work, writer, user, link: call.routing.link, ran: &mut call.ran };
     let outcome = match &call.routing.once {
         None => shard.serve(call.now, request, call.replies.tail()),
-        Some(once) => once.serve(shard, call.now, request, call.replies.tail()),
+        Some(once) => {
+            let covers_kin =
+                once.is_hidden && call.routing.generation == Generation::None && call.node.has_seen_split();
+            let shown =
+                |shard: &Shard, place| if covers_kin { marks::with_kin(call.node, Some(shard), place) } else { place };
+            once.serve(shard, call.now, request, &shown, call.replies.tail())
+        }
     };
     if waits_in_region && outcome.is_ok() {
         shard.withhold_until_committed(&mut call.ran);
@@ -372,7 +381,7 @@ fn hold_or_refuse<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u
         },
         // Refusing a flood costs about as much as serving it, so a throttled write is held in every dialect.
         Unserved::Throttled => {
-            let until = held_until(call).max(call.held_since() + LONGEST_THROTTLE);
+            let until = held_until(call).max(call.held_since() + LONGEST_THROTTLE).min(call.end_of_patience());
             if call.now.time < until {
                 return suspend(call, &mut shard, Awaited::Admission, until);
             }

@@ -172,7 +172,7 @@ impl Queue {
                     continue;
                 }
             };
-            publishing::queue_forwarded(call, request.gap, &messages);
+            publishing::queue_forwarded(call, request.gap, request.deadline, &messages);
             self.lane(request.slot).answered_at = now;
             self.finish(call, &request, None);
         }

@@ -2,9 +2,13 @@
 //!
 //! So one in a `MULTI` or a script is a *draft* until that has ended, and is dropped if that is undone, runs again, or
 //! ends in `LOST` or `UNKNOWN`. Later messages of the connection stay behind it.
+//!
+//! A command that may publish waits while a peer's queue is crowded, but only within its budget. After that it runs and is
+//! answered, and its messages stay in the [`Outbox`], which is charged to the connection.
 
 use std::collections::VecDeque;
 
+use ed_raft::Time;
 use edkv_push::{Broker, Message};
 use edkv_store::Work;
 use edkv_wire::slot;
@@ -31,8 +35,8 @@ pub(crate) struct Outbox {
     bytes: usize,
     /// A queue that took the last message is crowded, and has a hold.
     is_held: bool,
-    /// The first message is due, and has met a full queue. The connection's replies wait too, or a client could leave
-    /// one such message behind after another.
+    /// The first message is due, and has met a full queue. The connection's replies wait too, up to the message's
+    /// deadline, or a client could leave one such message behind after another.
     is_blocked: bool,
 }
 
@@ -55,6 +59,8 @@ struct Kept {
     step: usize,
     /// Whether the last of the gaps before the message holds its own reply.
     is_at_risk: bool,
+    /// When its command's reply must leave, even if the message cannot. Set as the message is queued.
+    deadline: Time,
 }
 
 impl Kept {
@@ -65,6 +71,7 @@ impl Kept {
             is_sharded,
             step,
             is_at_risk: false,
+            deadline: Time::NEVER,
         }
     }
 
@@ -185,7 +192,7 @@ pub(super) fn publish<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         return call.require_permit(true).and(Err(bad_input(TOO_MUCH_WORK)));
     };
     if !send(call, message) {
-        return Err(Stop::Suspend(Suspended::ForSubscribers));
+        return with_drafts(call, draft);
     }
     call.out().int(receivers as i64);
     Ok(())
@@ -194,7 +201,7 @@ pub(super) fn publish<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 /// Runs a command that may leave drafts, and queues those.
 #[inline]
 pub(crate) fn with_drafts<N: Node>(call: &mut Call<N>, run: impl FnOnce(&mut Call<N>) -> Result) -> Result {
-    if call.pushes.outbox.is_held {
+    if call.pushes.outbox.is_held && call.may_wait_until(call.end_of_patience()) {
         return Err(Stop::Suspend(Suspended::ForSubscribers));
     }
     call.pushes.outbox.drafts.work = Work::LIMIT;
@@ -207,22 +214,22 @@ pub(crate) fn with_drafts<N: Node>(call: &mut Call<N>, run: impl FnOnce(&mut Cal
 }
 
 fn queue_drafts<N: Node>(call: &mut Call<N>, gaps_before: u64) {
-    let (gaps, outbox) = (call.replies.gaps().end, &mut call.pushes.outbox);
+    let (gaps, deadline, outbox) = (call.replies.gaps().end, call.end_of_patience(), &mut call.pushes.outbox);
     let mut drafts = std::mem::take(&mut outbox.drafts).messages;
     drafts.sort_by_key(|draft| draft.step);
     let is_at_risk = gaps > gaps_before && !mutant::on("publish-after-a-loss");
     outbox.bytes += drafts.iter().map(Kept::memory).sum::<usize>();
-    outbox.queued.extend(drafts.into_iter().map(|draft| (gaps, Kept { is_at_risk, ..draft })));
+    outbox.queued.extend(drafts.into_iter().map(|draft| (gaps, Kept { is_at_risk, deadline, ..draft })));
     call.pushes.is_used = true;
     send_due(call);
 }
 
 /// Queues the `requests` that a leader has returned with its reply for `gap`, ahead of any later command's messages.
-pub(crate) fn queue_forwarded<N: Node>(call: &mut Call<N>, gap: u64, requests: &[u8]) {
+pub(crate) fn queue_forwarded<N: Node>(call: &mut Call<N>, gap: u64, deadline: Time, requests: &[u8]) {
     let outbox = &mut call.pushes.outbox;
     let mut at = outbox.queued.partition_point(|&(gaps, _)| gaps <= gap);
     for message in Reading::messages_in(requests) {
-        let kept = Kept::new(message, 0);
+        let kept = Kept { deadline, ..Kept::new(message, 0) };
         outbox.bytes += kept.memory();
         outbox.queued.insert(at, (gap + 1, kept));
         (at, call.pushes.is_used) = (at + 1, true);
@@ -241,6 +248,10 @@ pub(crate) fn send_due<N: Node>(call: &mut Call<N>) {
             call.pushes.outbox.queued.push_front((gaps, kept));
             call.pushes.outbox.is_blocked = true;
         }
+    }
+    if call.pushes.outbox.is_blocked {
+        let deadline = call.pushes.outbox.queued.front().map(|(_, kept)| kept.deadline);
+        call.pushes.outbox.is_blocked = deadline.is_some_and(|it| call.may_wait_until(it));
     }
     let queued = &mut call.pushes.outbox.queued;
     queued.shrink_to(4 * queued.len().max(1));

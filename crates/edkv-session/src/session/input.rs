@@ -215,6 +215,7 @@ fn report<N: Node>(call: &mut Call<N>, args: Args, request_bytes: usize, start: 
         args,
         keys: &if has_channels { Vec::new() } else { command.keys.among(args) },
         is_on_replica: call.is_on_replica(),
+        has_id: crate::commands::once::covers_request(call),
         request_bytes,
         reply_bytes: call.replies.bytes_since(start),
     };

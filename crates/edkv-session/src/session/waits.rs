@@ -39,6 +39,8 @@ pub(crate) struct Waiter {
     asked: Option<u32>,
     /// Whether this is a sync of a whole history that [began in another cluster](Shard::may_be_heir).
     covers_a_promotion: bool,
+    /// Whether the wait needs the standby's ack, and has gone on after the shard [ended](Shard::has_ended).
+    awaits_last_ack: bool,
     began: Time,
     deadline: Time,
     /// The deadline moves on for as long as the replica serves, up to this time.
@@ -200,6 +202,7 @@ impl Waiter {
             wait: Wait::new(query),
             asked: None,
             covers_a_promotion: false,
+            awaits_last_ack: false,
             began,
             deadline,
             outlasts_stalls_until: None,
@@ -248,6 +251,11 @@ impl Waiter {
             shard.wake_for(call.caller.id(), Awaited::Deadline, until, waker());
             return is_late.then_some(End::TimedOut);
         }
+        // A discard of the keys would end the wait, as if the standby had them.
+        if self.awaits_last_ack && !shard.has_ended() {
+            return Some(End::TimedOut);
+        }
+        self.awaits_last_ack = issuer.is_some() && shard.is_remote() && shard.has_ended();
         let refusal = match shard.ask(call.now, &mut self.wait) {
             Ok(Some(result)) => {
                 if let (None, Err(refusal)) = (issuer, shard.check_writer(call.routing.link)) {
@@ -264,6 +272,7 @@ impl Waiter {
             // A stopped shard gets no ack.
             Ok(None)
                 if shard.is_remote()
+                    && !self.awaits_last_ack
                     && shard.is_serving(call.now)
                     && let Err(refusal) = shard.check_writer(call.routing.link) =>
             {
@@ -272,6 +281,7 @@ impl Waiter {
             Ok(None)
                 if let Some(last) = self.outlasts_stalls_until.filter(|&last| call.now.time < last)
                     && !call.node.is_stopping()
+                    && !self.awaits_last_ack
                     && shard.is_serving(call.now) =>
             {
                 self.deadline = last.min(call.now.time + POP_TIMEOUT);

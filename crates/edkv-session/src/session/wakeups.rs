@@ -25,6 +25,8 @@ pub(crate) enum Ticket {
     Forwarding,
     /// A client has had its time to answer an `ASK`.
     Patience,
+    /// A wait for subscribers or for errands may have spent its budget.
+    Alarm,
 }
 
 pub(crate) struct Wakeups(Arc<Mutex<Shared>>);

@@ -16,7 +16,8 @@ const COMMANDS: [(&str, &str); 10] = [
     ("XREADGROUP GROUP workers one BLOCK 0 NOACK STREAMS {b}log >", "XADD {b}log 1-1 job 1"),
 ];
 /// The libraries whose timeout includes the wait for a job, and that timeout in milliseconds.
-const TIMED: [(&str, u64); 4] = [("carrier-pigeon", 2000), ("go-redis", 3000), ("redis-py", 5000), ("valkey-py", 5000)];
+pub(crate) const TIMED: [(&str, u64); 4] =
+    [("carrier-pigeon", 2000), ("go-redis", 3000), ("redis-py", 5000), ("valkey-py", 5000)];
 
 fn wait_for_job(library: &str, keys: &str, (command, push): (&str, &'static str), job_at: u64) -> Scene {
     let mut scene = Scene::new(false);
@@ -28,7 +29,7 @@ fn wait_for_job(library: &str, keys: &str, (command, push): (&str, &'static str)
     scene
 }
 
-fn milliseconds(scene: &Scene) -> u64 {
+pub(crate) fn milliseconds(scene: &Scene) -> u64 {
     scene.outcome.trim().split(' ').next().unwrap().replace('.', "").parse::<u64>().unwrap() * 100
 }
 
@@ -99,5 +100,24 @@ fn lettuce_is_sent_back_only_after_half_of_its_long_budget() {
     for (job_at, reply) in [(20_000, "[served]"), (30_000, "[ASK")] {
         let scene = wait_for_job("Lettuce", "durable", COMMANDS[0], job_at);
         assert!(scene.outcome.contains(reply), "{}", scene.outcome);
+    }
+}
+
+#[test]
+fn a_write_whose_reply_may_be_the_only_copy_of_its_data_outlasts_a_stall() {
+    for (write, end) in [
+        ("GETSET b 0", "served]"),
+        ("SET b 0 GET", "served]"),
+        ("MULTI; LRANGE {b}list 0 9; LTRIM {b}list 10 -1; EXEC", "served]"),
+        ("EVAL return{redis.call('get','b'),redis.call('del','b')} 1 b", "served]"),
+        ("XREADGROUP GROUP workers one NOACK STREAMS {b}log >", "served]"),
+        ("INCR b", "UNKNOWN]"),
+        ("ED.SET b 0", "UNKNOWN]"),
+        ("XADD {b}log 2-1 job 2", "UNKNOWN]"),
+    ] {
+        let mut scene = Scene::new(false);
+        let fill = "SET b 1250; RPUSH {b}list job; XADD {b}log 1-1 job 1; XGROUP CREATE {b}log workers 0";
+        [fill, "durable", "stall_3000", write].into_iter().for_each(|step| scene.take(step));
+        assert!(scene.outcome.ends_with(end), "{write}: {}", scene.outcome);
     }
 }

@@ -4,11 +4,13 @@
 //! pipeline, with `;` between its requests. Any other step [changes the node](Scene::take). The outcome is that of the last
 //! pipeline. After a change that is meant, run this test with `UPDATE_GOLDENFILES=1`, and read the difference.
 
+mod budgets;
 mod late_jobs;
 #[path = "../lulls/lone_node.rs"]
 mod lone_node;
 mod questions;
 mod remote;
+mod repeats;
 
 use std::error::Error;
 use std::fmt::Write;
@@ -51,14 +53,17 @@ struct Scene {
     pause: u64,
     /// So many milliseconds into the next pipeline, another client sends this request, and a stall of 7 s begins.
     meanwhile: Option<(u64, &'static str)>,
+    /// Another client sends this request at every tick.
+    beside: Option<&'static str>,
     outcome: String,
+    last_reply: Option<Reply>,
 }
 
 impl Scene {
     fn new(has_peers: bool) -> Self {
         let node = if has_peers { LoneNode::among(3) } else { LoneNode::start() };
         let session = Session::new(&node, Anybody(1, Permissions::new(true)), Writer::default());
-        Self { node, session, pause: 0, meanwhile: None, outcome: String::new() }
+        Self { node, session, pause: 0, meanwhile: None, beside: None, outcome: String::new(), last_reply: None }
     }
 
     fn take(&mut self, step: &str) {
@@ -110,10 +115,12 @@ impl Scene {
         self.session.note_arrival(began);
         let patience = PATIENCE + Duration::from_millis(self.meanwhile.map_or(0, |it| it.0));
         while self.node.now().time - began < patience {
+            self.beside.inspect(|request| self.send_as_other(request));
             input.drain(..self.session.run(&self.node, &input, true));
             while let Some((reply, length)) = Reply::parse(self.session.unsent()).unwrap() {
                 replies.push(summary(&reply));
                 self.session.sent(length);
+                self.last_reply = Some(reply);
             }
             if (input.is_empty() && !self.session.has_waits()) || self.session.is_finished(false) {
                 break;

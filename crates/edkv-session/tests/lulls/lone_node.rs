@@ -285,8 +285,9 @@ impl Node for LoneNode {
         edkv_wire::Versions::of_build().newest
     }
 
+    /// No errand is answered.
     fn send_errand(&self, _: NodeId, _: u32, _: Errand, _: Waker) -> Arc<OnceLock<Answer>> {
-        unreachable!("there is no peer")
+        Arc::default()
     }
 }
 

@@ -150,6 +150,22 @@ fn no_node_calls_a_slot_empty_because_another_leads_it() -> Result<()> {
     Ok(())
 }
 
+/// The write may yet be lost, and then repeated.
+#[test]
+fn a_monitor_sees_no_value_of_a_write_with_an_id() -> Result<()> {
+    let cluster = start(single())?;
+    let (mut monitor, mut client) = (monitor(&cluster)?, cluster.node("a0").connect()?);
+    for request in ["ED.ONCE k 1 WHOLE SET k fare", "MULTI", "ED.ONCE k 2", "SET k fare", "EXEC", "SET k last"] {
+        call(&mut client, request)?;
+    }
+    let mut line = String::new();
+    while !line.ends_with(r#""last""#) {
+        line = monitored(&mut monitor)?;
+        assert!(!line.contains("fare"), "{line}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_monitor_sees_commands_as_text_but_no_password_and_the_admin_sees_no_key() -> Result<()> {
     let cluster = start(Options { secure: true, ..single() })?;

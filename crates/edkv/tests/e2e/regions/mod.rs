@@ -1,6 +1,7 @@
 //! A standby in a second region.
 
 mod copying;
+mod last_writes;
 mod promoting;
 mod refusals;
 mod remote;

@@ -80,6 +80,17 @@ fn a_durable_write_of_jedis_is_unknown_before_the_library_would_send_it_again() 
 }
 
 #[test]
+#[should_panic(expected = "known issue: the library times out")]
+fn a_change_of_users_is_answered_before_its_library_would_send_it_again() {
+    let cluster = start(Options { shards: 1, ..losing() }).unwrap();
+    let mut library = connect_with_timeout(&cluster, "jedis", 2).unwrap();
+    ["b0", "c0"].into_iter().try_for_each(|id| cluster.node(id).set_flushes(Flushes::Hung)).unwrap();
+    let began = Instant::now();
+    let reply = library.call(&["ACL", "SETUSER", "billing", "on"]);
+    assert!(reply.is_ok() && began.elapsed() < Duration::from_secs(2), "known issue: the library times out");
+}
+
+#[test]
 fn a_pop_that_has_been_held_for_half_of_its_budget_fails_with_its_job_in_place() -> Result<()> {
     let cluster = start(Options { shards: 1, ..losing() })?;
     let mut library = connect_as(&cluster, "a0", "redis-py")?;

@@ -1,0 +1,15 @@
+# Brief waits outlasted a pipeline's budget
+
+2027-01-10
+
+**Found by** independent testing of the clients.
+
+**How it showed.** With no fault, a pipeline of an `INCR` and 600 gets of busy durable keys took 4.2 s. go-redis gives up at 3 s and sends all of it again, so the fare counted twice. A script imitated the library.
+
+**Cause.** A late request got 100 ms for its wait, so that a healthy shard could serve it. Each request of a pipeline got that anew.
+
+**Fix.** If the library times whole pipelines, the budget has a cutoff, a sixteenth after its end, which no wait passes. Other libraries wait anew after each reply, so their pipelines go on.
+
+**Cost.** Such a pipeline of go-redis now ends in `ERR CLUSTERDOWN` after 2.55 s, even if the program has set a longer timeout. `ED.HOLD` lengthens the budget.
+
+**Tests.** `the_brief_waits_of_a_pipeline_do_not_add_up_to_its_timeout`.
