@@ -8,7 +8,7 @@
 
 **Cause.** Only commands whose names ended like a pop's waited beyond 2 s.
 
-**Fix.** A write also waits as a pop does if its reply has a string other than a receipt. The few commands whose string is only what they have stored, such as `XADD`, are excepted by name, so a command that is forgotten waits longer and loses nothing.
+**Fix.** A write also waits as a pop does if its reply has a string other than a receipt. The few commands whose string is only what they have stored, such as `XADD`, are excepted by name, so a command that is forgotten waits longer and loses nothing. A first attempt also held writes with an id, which an existing test caught. Their id keeps the reply, so they still wait 2 s.
 
 **Cost.** A script or transaction that returns a harmless string gets its `UNKNOWN` later. One that returns what it took as a number, and uses no pop, still waits 2 s. Forwarding still goes by names.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Only durable keys and durable users were redacted.
 
-**Fix.** `ED.ONCE`, and the commands that are queued behind it, are redacted too. A command that is queued before it has already been shown, as any queued command is, whether or not it ever runs.
+**Fix.** `ED.ONCE`, and the commands that are queued behind it, are redacted too. So is `ED.ONCE` in the slow log. A command that is queued before it has already been shown, as any queued command is, whether or not it ever runs.
 
 **Cost.** A monitor sees less of such writes.
 

@@ -125,11 +125,26 @@ impl<N: Node> Call<'_, N> {
             verdict
         };
         if let Some(result) = verdict.get() {
-            self.routing.batch.restart_clock(self.now.time);
+            match self.routing.library.times_whole_pipelines {
+                true => self.routing.batch.restart_hold(self.now.time),
+                false => self.routing.batch.restart_clock(self.now.time),
+            }
             return Ok(result.clone()?);
         }
         *self.progress = Some(Progress::Host(verdict));
         Err(Stop::Suspend(Suspended::OnErrands))
+    }
+
+    /// Like [`Self::await_host`], but gives `UNKNOWN` at the end of the request's budget. The task must then undo no later command.
+    pub fn await_host_within_budget(&mut self, start: impl FnOnce(Verdict, Waker)) -> Result<i64> {
+        match self.await_host(start) {
+            Err(Stop::Suspend(_)) if !self.may_wait_until(self.end_of_patience()) => {
+                let words =
+                    "the change has not been confirmed in time, and may still take effect; send the command again";
+                Err(ErrorReply::Unknown(words.into()).into())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Suspends a command that `is_heavy` until it has a permit. A node gives out one at a time, so that heavy commands

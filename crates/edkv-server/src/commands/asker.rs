@@ -62,7 +62,7 @@ where
     let (context, client, mut opened) = (call.caller.context, call.caller.client.clone(), None);
     // In a pipeline of changes, the client may have given up long before this one began.
     let may_have_left = call.caller.first_change_at.get_or_insert_with(Instant::now).elapsed() >= BRIEF_HOLD;
-    let outcome = call.await_host(|verdict, waker| {
+    let outcome = call.await_host_within_budget(|verdict, waker| {
         let (probes, receiver) = mpsc::channel(2);
         opened = Some(receiver);
         let asker = Asker { context, client, request: args.iter().map(|arg| arg.to_vec()).collect(), probes };
