@@ -17,6 +17,8 @@ const RETRY_WITHIN: Duration = Duration::from_secs(3);
 pub(crate) struct Batch {
     /// When the first of the requests that have yet to run reached the socket, or earlier.
     arrived: Option<Time>,
+    /// What that was when the input last ran out.
+    earlier_piece: Option<Time>,
     /// The time from which the batch's commands count as held.
     began: Option<Time>,
     /// When the pipeline last stopped to let other connections run, unless a reply has left since.
@@ -72,7 +74,13 @@ impl Batch {
     /// Call when a run has left no request suspended. The rest of a pipeline that has had a refusal keeps its clock.
     #[inline]
     pub(crate) fn note_end_of_run(&mut self) {
+        self.earlier_piece = self.arrived.or(self.earlier_piece);
         self.arrived.take_if(|_| self.standing.of_batch() == 0);
+    }
+
+    /// Call when the latest input is another piece of a pipeline that is timed as a whole.
+    pub(crate) fn resume_clock(&mut self) {
+        self.arrived = self.arrived.or(self.earlier_piece);
     }
 
     /// Call when a run has answered requests, and leaves the rest for its next turn.

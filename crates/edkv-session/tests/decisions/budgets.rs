@@ -27,6 +27,22 @@ fn the_brief_waits_of_a_pipeline_do_not_add_up_to_its_timeout() {
     }
 }
 
+/// A node reads a long pipeline a piece at a time. Each of these takes most of a budget.
+#[test]
+fn the_pieces_of_a_pipeline_share_its_budget() {
+    let piece = vec!["GET b"; 45].join("; ");
+    for continues in [true, false] {
+        let mut scene = scene_of("go-redis");
+        scene.beside = Some("INCR b");
+        ["durable", &piece].into_iter().for_each(|step| scene.take(step));
+        let first = milliseconds(&scene);
+        scene.continues = continues;
+        scene.take(&piece);
+        let seen = (scene.outcome.contains("CLUSTERDOWN"), first + milliseconds(&scene) < 3000);
+        assert_eq!(seen, (continues, continues), "after {first} ms: {}", scene.outcome);
+    }
+}
+
 #[test]
 fn a_message_that_cannot_leave_holds_replies_only_within_their_budget_and_is_sent_later() {
     for publish in ["PUBLISH news _", "EVAL redis.call('publish','news','_') 1 b", "MULTI; PUBLISH news _; EXEC"] {

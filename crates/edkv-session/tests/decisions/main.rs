@@ -55,6 +55,8 @@ struct Scene {
     meanwhile: Option<(u64, &'static str)>,
     /// Another client sends this request at every tick.
     beside: Option<&'static str>,
+    /// The next pipeline is the rest of the last.
+    continues: bool,
     outcome: String,
     last_reply: Option<Reply>,
 }
@@ -63,7 +65,16 @@ impl Scene {
     fn new(has_peers: bool) -> Self {
         let node = if has_peers { LoneNode::among(3) } else { LoneNode::start() };
         let session = Session::new(&node, Anybody(1, Permissions::new(true)), Writer::default());
-        Self { node, session, pause: 0, meanwhile: None, beside: None, outcome: String::new(), last_reply: None }
+        Self {
+            node,
+            session,
+            pause: 0,
+            meanwhile: None,
+            beside: None,
+            continues: false,
+            outcome: String::new(),
+            last_reply: None,
+        }
     }
 
     fn take(&mut self, step: &str) {
@@ -111,7 +122,7 @@ impl Scene {
         let (began, mut input, mut replies) = (self.node.now().time, Vec::new(), Vec::new());
         pipeline.split("; ").for_each(|request| encode_request(&mut input, &Vec::from_iter(request.split(' '))));
         (0..std::mem::take(&mut self.pause) / TICK_MS).for_each(|_| self.node.run_round(TICK_MS));
-        self.session.begin_batch(false);
+        self.session.begin_batch(std::mem::take(&mut self.continues));
         self.session.note_arrival(began);
         let patience = PATIENCE + Duration::from_millis(self.meanwhile.map_or(0, |it| it.0));
         while self.node.now().time - began < patience {
