@@ -10,7 +10,7 @@ fn a_repeat_gets_the_receipt_of_its_write() {
         scene.take(write);
         let first = scene.last_reply.take().unwrap();
         assert_eq!(scene.outcome.matches("served").count(), 1, "{first:?}");
-        ["SET b 2", write].into_iter().for_each(|step| scene.take(step));
+        ["ED.SET b 2 DURABLE", write].into_iter().for_each(|step| scene.take(step));
         assert_eq!(scene.last_reply, Some(first), "{write}");
     }
 }
