@@ -32,7 +32,7 @@ pub(super) fn show(monitors: &Monitors, cluster: &Cluster, client: &Client, comm
         return;
     }
     let Some(row) = Context::table().named(command.args[0]) else { return };
-    let args = without_secrets(cluster, client, row, command.args);
+    let args = without_secrets(cluster, client, row, command.args, command.has_id);
     let is_whole = command.request_bytes <= MAX_WHOLE_BYTES;
     let args = if is_whole { args.map(<[u8]>::to_vec).collect() } else { abridge(args, command.args.len()) };
     monitors.offer(Seen {
