@@ -667,3 +667,10 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3485 [A failed region deposed the forced one](3485-a-failed-region-deposed-the-forced-one.md)
 - 3486 [A full disk kept a spare file](3486-a-full-disk-kept-a-spare-file.md)
 - 3487 [Ids on a full node](3487-ids-on-a-full-node.md): partly open.
+- 3620 [Brief waits outlasted a pipeline's budget](3620-brief-waits-outlasted-a-pipelines-budget.md)
+- 3621 [A held publish ignored its budget](3621-a-held-publish-ignored-its-budget.md)
+- 3622 [A switchover lost popped jobs](3622-a-switchover-lost-popped-jobs.md)
+- 3623 [A switchover rejected our clients' puts](3623-a-switchover-rejected-puts.md)
+- 3624 [A library's repeat got a later receipt](3624-a-librarys-repeat-got-a-later-receipt.md)
+- 3625 [A pop by another name lost its job](3625-a-pop-by-another-name-lost-its-job.md)
+- 3626 [MONITOR showed a write with an id](3626-monitor-showed-a-write-with-an-id.md)
