@@ -2,12 +2,12 @@
 //! nothing, since their leases are 200 ms. Steps that only compute take no core that a real process wants.
 
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 
-use crate::shell::{Run, cargo, command};
+use crate::shell::{Run, cargo, command, target_dir};
 use crate::tiers::{self, Demand, Job, Selection, Tier};
 use crate::{compat, dist, lint, mutants, promises};
 
@@ -64,7 +64,9 @@ struct Outcome<'a> {
 
 /// The first stage: runs the lints, builds the tests and installs what they need.
 pub(crate) fn prepare() -> Result<()> {
-    side_by_side(&[BUILDS, lint::STEPS].concat())
+    side_by_side(&[BUILDS, lint::STEPS].concat())?;
+    // A cold build leaves gigabytes unwritten, and the first tests' flushes would wait behind them.
+    command("sync --file-system .").arg(target_dir()).arg(env::temp_dir()).run()
 }
 
 /// Runs `stages`, or all of them if there are none. A failure does not stop the later steps.

@@ -3,14 +3,15 @@
 
 use std::env::consts::ARCH;
 use std::fs;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use socket2::{Domain, Socket, Type};
 
+use crate::python;
 use crate::shell::{Run, cargo, command, program, root, target_dir};
-use crate::tools;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The client, and the crates that it needs.
@@ -37,7 +38,7 @@ async fn main() -> Result<(), edkv_client::Error> {
 "#;
 
 pub(crate) fn run() -> Result<()> {
-    tools::install(&[tools::PYTHON_VENV])?;
+    let pinned_pip = python::prepare()?.join("pip");
     let (dist, scratch) = (target_dir().join("dist"), tempfile::tempdir()?);
     if dist.exists() {
         fs::remove_dir_all(&dist)?;
@@ -48,8 +49,9 @@ pub(crate) fn run() -> Result<()> {
 
     let name = format!("edkv-{VERSION}-{ARCH}-linux");
     make_archive(&dist, &name, &scratch.path().join("staging"))?;
-    program(venv.join("bin/pip"))
-        .args("wheel --quiet --no-deps ./clients/python --wheel-dir".split(' '))
+    // With the pinned hatchling. An isolated build would fetch the newest.
+    program(pinned_pip)
+        .args("wheel --quiet --no-deps --no-build-isolation ./clients/python --wheel-dir".split(' '))
         .arg(&dist)
         .run()?;
     make_crates(&dist)?;
@@ -102,7 +104,10 @@ fn unpack(archive: &Path, into: &Path) -> Result<()> {
 
 fn try_wheel(dist: &Path, venv: &Path, address: &str) -> Result<()> {
     let wheel = dist.join(format!("edkv-{VERSION}-py3-none-any.whl"));
-    program(venv.join("bin/pip")).args(["install", "--quiet"]).arg(wheel).run()?;
+    program(venv.join("bin/pip"))
+        .args(["install", "--quiet", "--constraint", python::REQUIREMENTS])
+        .arg(wheel)
+        .run()?;
     program(venv.join("bin/python3")).args(["-I", "-c", PYTHON_USER, address, VERSION]).read().map(drop)
 }
 
@@ -142,6 +147,15 @@ fn try_image(unpacked: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Binds a free port, and does not listen. Linux then lets a server listen there, and picks the port for nobody else.
+fn reserve_port() -> Result<(Socket, u16)> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
+    let port = socket.local_addr()?.as_socket().context("the socket has no port")?.port();
+    Ok((socket, port))
+}
+
 /// A cluster of one node, which is killed however the test ends.
 struct Node {
     binary: PathBuf,
@@ -151,11 +165,11 @@ struct Node {
 
 impl Node {
     fn start(binary: &Path, dir: &Path) -> Result<Self> {
-        let free = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
+        let ports = [reserve_port()?, reserve_port()?];
         // By name, because resolving names is what a static binary is most likely to get wrong.
-        let [address, peer] = free.map(|port| port.local_addr().map(|it| format!("localhost:{}", it.port())));
-        let (address, file) = (address?, dir.join("cluster.toml"));
-        let node = format!("{{ id = 'a0', zone = 'a', client = '{address}', peer = '{}' }}", peer?);
+        let [address, peer] = ports.each_ref().map(|(_, port)| format!("localhost:{port}"));
+        let file = dir.join("cluster.toml");
+        let node = format!("{{ id = 'a0', zone = 'a', client = '{address}', peer = '{peer}' }}");
         fs::write(&file, format!("name = 'dist'\nshards = 4\nreplicas = 1\nnode = [{node}]\n"))?;
         let mut serve = program(binary);
         serve.args("serve --node a0 --cluster cluster.toml --data data --runtime-dir run".split(' ')).current_dir(dir);

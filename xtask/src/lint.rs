@@ -35,14 +35,31 @@ fn checker(args: &str) -> Command {
 }
 
 fn check_dependencies() -> Result<()> {
-    tools::install_subcommand("deny", "0.22")?;
+    tools::install_subcommand("deny", "=0.22.3")?;
     cargo("deny --locked check licenses bans sources").check()
 }
 
 fn check_fuzzers() -> Result<()> {
     prepare_fuzzers()?;
     cargo("fmt --check --manifest-path testing/fuzz/Cargo.toml").check()?;
-    cargo("clippy --manifest-path testing/fuzz/Cargo.toml -- -D warnings").check()
+    cargo("clippy --manifest-path testing/fuzz/Cargo.toml -- -D warnings").check()?;
+    check_fuzzers_are_pinned()
+}
+
+/// Every crate that the fuzzers use has its version from the workspace's lock file, or an exact one in their manifest.
+fn check_fuzzers_are_pinned() -> Result<()> {
+    let read = |file| fs::read_to_string(root().join(file));
+    let (locked, manifest, used) =
+        (read("Cargo.lock")?, read("testing/fuzz/Cargo.toml")?, read("testing/fuzz/Cargo.lock")?);
+    let is_pinned =
+        |name: &&str| manifest.lines().any(|it| it.starts_with(&format!("{name} = ")) && it.contains("\"="));
+    let added = used
+        .split("[[package]]\n")
+        .filter_map(|it| Some(it.split_once("\nsource = ")?.0))
+        .filter(|it| !locked.contains(it));
+    let loose: Vec<_> = added.filter_map(|it| it.split('"').nth(1)).filter(|name| !is_pinned(name)).collect();
+    ensure!(loose.is_empty(), "give these an exact version in testing/fuzz/Cargo.toml: {loose:?}");
+    Ok(())
 }
 
 /// Without its default features, `edkv` builds, from nothing in `testing/` and with no crate's `test-hooks`.

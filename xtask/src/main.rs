@@ -177,7 +177,7 @@ fn simulate(from: u64) -> Result<()> {
 
 fn fuzz(mut targets: Vec<String>, seconds: u32) -> Result<()> {
     ensure!(cargo("+nightly --version").succeeds(), "the fuzzers need `rustup toolchain install nightly`");
-    tools::install_subcommand("fuzz", "0.13")?;
+    tools::install_subcommand("fuzz", "^0.13")?;
     lint::prepare_fuzzers()?;
     if targets.is_empty() {
         targets = cargo("fuzz list --fuzz-dir testing/fuzz").read()?.lines().map(str::to_owned).collect();

@@ -8,15 +8,20 @@ use anyhow::Result;
 use crate::shell::{Run, command, program, root, target_dir};
 use crate::tools;
 
-/// Installs `testing/compat/requirements.txt` if it has changed, and returns the environment's folder of programs.
+/// The exact version of every Python package that a task installs.
+pub(crate) const REQUIREMENTS: &str = "testing/compat/requirements.txt";
+
+/// Installs [`REQUIREMENTS`] if it has changed, and returns the environment's folder of programs.
 pub(crate) fn prepare() -> Result<PathBuf> {
     static INSTALLING: Mutex<()> = Mutex::new(());
     let _alone = INSTALLING.lock();
     tools::install(&[tools::PYTHON_VENV])?;
     let venv = root().join("testing/compat/.venv");
-    tools::install_if_changed(&root().join("testing/compat/requirements.txt"), &venv, |requirements| {
+    tools::install_if_changed(&[&root().join(REQUIREMENTS)], &venv, || {
         command("python3 -m venv").arg(&venv).run()?;
-        program(venv.join("bin/pip")).args(["install", "--quiet", "--requirement"]).arg(requirements).run()
+        let pip = |args: &str| program(venv.join("bin/pip")).args(args.split(' ')).run();
+        pip(&format!("install --quiet --no-deps --requirement {REQUIREMENTS}"))?;
+        pip("check")
     })?;
     Ok(venv.join("bin"))
 }

@@ -34,20 +34,21 @@ pub(crate) fn install(packages: &[Package]) -> Result<()> {
     installed.with_context(|| format!("install these Debian packages, or your system's own, and try again: {missing}"))
 }
 
-/// Installs `cargo-NAME` from crates.io, unless some version of it is there.
+/// Installs a `version` of `cargo-NAME` from crates.io, such as `=1.2.3` or `^1.2`, unless some version of it is there.
 pub(crate) fn install_subcommand(name: &str, version: &str) -> Result<()> {
     if cargo(&format!("{name} --version")).succeeds() {
         return Ok(());
     }
     // A debug build takes far less time to make, and is fast enough.
-    cargo(&format!("install --locked --debug cargo-{name} --version ^{version}")).run()
+    cargo(&format!("install --locked --debug cargo-{name} --version {version}")).run()
 }
 
-/// Runs `install` unless `dir` was last installed from a `manifest` with the same contents.
-pub(crate) fn install_if_changed(manifest: &Path, dir: &Path, install: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
-    let (wanted, record) = (fs::read(manifest)?, dir.join(".installed"));
+/// Runs `install` unless `dir` was last installed from `manifests` with the same contents.
+pub(crate) fn install_if_changed(manifests: &[&Path], dir: &Path, install: impl FnOnce() -> Result<()>) -> Result<()> {
+    let wanted = manifests.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?.concat();
+    let record = dir.join(".installed");
     if !fs::read(&record).is_ok_and(|installed| installed == wanted) {
-        install(manifest)?;
+        install()?;
         fs::write(record, wanted)?;
     }
     Ok(())
