@@ -1,6 +1,6 @@
 # A check was smaller than the message that blocked the link
 
-2027-01-10. **Open.**
+2027-01-10
 
 **Found by** the simulator's drawn seeds: `memory`, seed 237818964410493. Every link blocked at messages of over 1,400 bytes, so no other leader could do better. Yet shard 1 lost 5 puts, against [the rule of progress](../2580-only-a-lack-of-progress.md).
 
@@ -24,10 +24,15 @@ The paths must pass 32 KiB and block at some larger size. The loss is of unsynce
 - [Putting off a sick node's checks](../3401-link-checks-of-a-node-that-leaves.md) needs over three voters, and the shard had three.
 - [The turns at the memory](3402-turns-at-the-memory-went-unused.md) decide which writes are accepted, so they may have shaped this tail. They do not touch the check.
 
-| Option | Why it was not built |
+| Option | Verdict |
 |---|---|
-| The host tells each leader the largest undelivered message of its node, and the check is at least that large | This is the one to try. `TailBudget` already sees the node's large writes, and a new hint would carry the size, with no new message. The size must outlast the term of the shard that sent it, and `on_challenge` caps it at a window. Larger checks can delay the replacement of a leader whose links alone are faulty, so this needs sweeps against the bound of fifteen leases. |
+| **The check is as large as the largest message that any of the node's leaders cannot get through** | Chosen |
+| The followers use the largest size that the leader's node has asked for | The small check can pass before the large one is asked for |
 | A leader with only small entries never resigns while another shard's are stuck | If only its own links are faulty, its shard would stop for as long as they are. |
 | Every check is as large as the largest write | That is 16 MiB for each follower, on links that may be narrow. |
 
-**The test** is `small_puts_survive_behind_another_shards_large_write_that_no_link_passes`, which is expected to fail. It is only this seed, so a fix should add a test of two shards on one connection.
+**The fix.** A leader whose links have carried no batch for a lease tells its node's `LinkChecks` the size of its stuck message. That is two leases before a leader asks for a check. The size is kept for ten leases, so it outlasts its sender's term. No message changes.
+
+**The tests** are `a_small_put_behind_a_large_write_is_given_up_only_if_other_links_pass_the_large_one`, and three seeds in `small_puts_survive_behind_another_shards_large_write_that_no_link_passes`.
+
+**The cost.** A shard's check can be larger, but the other shard asks for that check anyway.

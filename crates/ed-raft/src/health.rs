@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | An entry has waited, and no new bytes have reached any voter | resigns at once | Its tail |
 //! | An entry has waited, and less than a batch has reached the voters | finishes its tail, and resigns | Nothing |
+//! | An entry has waited, and for two leases more, on links that are [narrow](NARROW_BATCHES_A_LEASE) | finishes its tail, and resigns | Nothing |
 //! | An entry, or writers in all, have waited for the leader's own disk, or there has been no lease | finishes its tail, and resigns | Nothing |
 //!
 //! A leader resigns for its links only if a follower's have passed a [check](crate::link_check). Time counts only while the
@@ -36,6 +37,10 @@ const CHALLENGED: u32 = 2;
 const OUTDONE: u32 = 4;
 /// A leader whose oldest entry has waited for this many leases finishes its tail, and then lets another try.
 const LEASES_FOR_A_SLOW_TAIL: u32 = 32;
+/// The same on *narrow* links, which (below) have carried under so many batches a lease: 790 kB a second by default.
+/// An even overload on links of 1 MB a second looks the same but for the rate, and an election would not mend that.
+const LEASES_FOR_A_NARROW_LINK: u32 = 10;
+const NARROW_BATCHES_A_LEASE: f64 = 0.6;
 
 /// What a leader sees at one tick.
 #[derive(Clone, Copy, Debug)]
@@ -75,8 +80,21 @@ pub(crate) struct Followers {
     /// When the first report came, and (below) the last that showed new bytes at a voter. By [`Health::clock`].
     pub(crate) reported_at: Option<Time>,
     pub(crate) moved_at: Option<Time>,
+    /// Whether some voter has reported twice. A first report is only a total, and shows neither bytes nor their lack.
+    pub(crate) is_measured: bool,
     /// The bytes that have reached the voters in this inquiry.
     pub(crate) moved: u64,
+}
+
+impl Followers {
+    /// How much longer a tail that has waited for `wait` may take, if the links have been narrow throughout the inquiry.
+    fn until_narrow(self, config: &Config, clock: Time, wait: Duration) -> Duration {
+        let (lease, watched) = (config.lease, self.reported_at.map_or(Duration::ZERO, |at| clock - at));
+        let least = config.batch_bytes as f64 * NARROW_BATCHES_A_LEASE * watched.div_duration_f64(lease);
+        let left =
+            (lease * LEASES_FOR_A_NARROW_LINK).saturating_sub(wait).max((lease * COUNTED).saturating_sub(watched));
+        if (self.moved as f64) < least { left } else { Duration::MAX }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -285,7 +303,7 @@ impl Health {
         let until_slow = match inquiry.batch.0 {
             _ if seen.is_ending || self.verdict != Verdict::Lead => Duration::MAX,
             _ if may_recur && wait >= lease * LEASES_FOR_A_SLOW_TAIL => Duration::ZERO,
-            at => until_late.max(left(inquiry.counted, clock - at)),
+            at => until_late.max(left(inquiry.counted, clock - at)).min(followers.until_narrow(config, clock, wait)),
         };
         let is_stuck = until_stuck <= lease * CHALLENGED;
         if !std::mem::replace(&mut inquiry.is_stuck, is_stuck) && is_stuck {
@@ -297,7 +315,8 @@ impl Health {
         let is_near = until_due <= lease * CHALLENGED;
         inquiry.contest.is_open = is_near && followers.could_take_over;
         match inquiry.contest.is_lost(self.reviewed_at) && !mutant::on("lead-on-while-lease-probes-pass") {
-            true if until_stuck.is_zero() => Verdict::Resign,
+            true if until_stuck.is_zero() && followers.is_measured => Verdict::Resign,
+            true if until_stuck.is_zero() => Verdict::Lead,
             true if until_slow.is_zero() => Verdict::Finish,
             _ => Verdict::Lead,
         }
@@ -306,6 +325,11 @@ impl Health {
     /// If the leader wants to know that a follower's links pass their check: whether its own seem to carry nothing.
     pub(crate) fn challenges(&self) -> Option<bool> {
         self.inquiry.filter(|it| it.contest.is_open).map(|it| it.is_stuck)
+    }
+
+    /// Whether the links have carried no batch for a lease, or seem to carry nothing.
+    pub(crate) fn may_be_stuck(&self) -> bool {
+        self.inquiry.is_some_and(|it| it.is_crawling || it.is_stuck)
     }
 
     /// Notes that a follower's links do. The follower says so again at each question, but questions can be delayed.

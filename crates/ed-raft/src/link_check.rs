@@ -33,7 +33,11 @@ fn check_bytes(config: &Config) -> u64 {
 /// The latest check of the link to each peer. A host keeps one of these for all its groups, and lends it to
 /// [`Hints::check_links`](crate::Hints::check_links).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct LinkChecks(BTreeMap<NodeId, Check>);
+pub struct LinkChecks {
+    checks: BTreeMap<NodeId, Check>,
+    /// The largest message that one of the host's leaders could not get through, and when that last was so.
+    stuck: (u64, Time),
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Check {
@@ -58,6 +62,10 @@ pub(crate) struct Checker {
     trial: Option<Trial>,
     /// The time to which a campaign was last put off for a check.
     held_campaign: Option<Time>,
+    /// The size of a message that this leader cannot get through, until the host's [`LinkChecks`] know.
+    own_stuck_bytes: Option<u64>,
+    /// The largest such size on the host, at that time.
+    hosts_stuck_bytes: u64,
 }
 
 /// A check that leaves out the leader, whose own links are in doubt.
@@ -130,6 +138,13 @@ impl Checker {
     pub(crate) fn try_links_for(&mut self, now: Time, leader: NodeId, since: Time, bytes: u64, config: &Config) {
         self.try_links(now, leader, since, now + config.batch_limit(), config);
         self.trial.iter_mut().for_each(|trial| (trial.bytes, trial.owes_answer) = (bytes, true));
+    }
+
+    /// Notes that this leader cannot get a message of `bytes` through. Returns the size of the check that a follower must pass.
+    /// A host's groups share their connections, so the message that blocks those may be another group's, and larger.
+    pub(crate) fn note_stuck(&mut self, bytes: u64) -> u64 {
+        (self.own_stuck_bytes, self.has_news) = (Some(bytes), true);
+        bytes.max(self.hosts_stuck_bytes)
     }
 
     fn trial(&self, now: Time) -> Option<Trial> {
@@ -212,8 +227,15 @@ impl LinkChecks {
     /// Records the replica's news, sends the checks that are due, and answers a leader that waits for a pass.
     pub(crate) fn review(&mut self, core: &mut RaftCore, now: Time) {
         core.checker.has_news = false;
+        if let Some(bytes) = core.checker.own_stuck_bytes.take() {
+            // A message can block a connection for a while after its sender's term has ended.
+            if bytes >= self.stuck.0 || now - self.stuck.1 >= core.config.grace_period() {
+                self.stuck = (bytes, now);
+            }
+            core.checker.hosts_stuck_bytes = self.stuck.0;
+        }
         for (peer, (arrived, bytes)) in std::mem::take(&mut core.checker.acks) {
-            let check = self.0.entry(peer).or_default();
+            let check = self.checks.entry(peer).or_default();
             let is_outdated = bytes >= check.largest.0 || arrived - check.largest.1 >= core.config.lease * 2;
             let largest = if is_outdated { (bytes, arrived) } else { check.largest };
             *check = Check { passed_at: check.passed_at.max(Some(arrived)), largest, ..Check::default() };
@@ -243,7 +265,7 @@ impl LinkChecks {
         let bytes = trial.map_or(least, |it| it.bytes.max(least));
         let passed_at =
             |it: &Check| if bytes > least { (it.largest.0 >= bytes).then_some(it.largest.1) } else { it.passed_at };
-        let has_passed = |id| id == core.id || self.0.get(&id).and_then(passed_at) >= Some(since);
+        let has_passed = |id| id == core.id || self.checks.get(&id).and_then(passed_at) >= Some(since);
         let membership = core.log.membership();
         if membership.is_majority(|it| Some(it.id) != suspect && has_passed(it.id)) {
             return true;
@@ -254,7 +276,7 @@ impl LinkChecks {
         let peers = membership.voters().map(|it| it.id).filter(|&id| Some(id) != suspect && !has_passed(id));
         let lease = core.config.lease;
         for peer in Vec::from_iter(peers) {
-            let check = self.0.entry(peer).or_default();
+            let check = self.checks.entry(peer).or_default();
             let longest = match suspect {
                 // The last check failed for an earlier reason, such as a peer that was down.
                 Some(_) if check.sent_at < since => 2,

@@ -16,6 +16,7 @@ const LEASES_OF_SILENCE: u32 = 3;
 pub(super) struct Reports {
     first_at: Option<Time>,
     latest: Option<StallReport>,
+    has_two: bool,
     /// The new bytes that the reports have shown, and when the last of them did.
     moved: u64,
     moved_at: Option<Time>,
@@ -36,12 +37,16 @@ impl Reports {
     }
 
     /// Notes progress that the group's own connection has shown, and that so needs no count of bytes.
+    /// A follower repeats its last response after each report. After the first, that may be from before the stall.
     pub(super) fn note_movement(&mut self, clock: Time) {
-        self.moved_at = Some(clock);
+        if self.latest.is_none() || self.has_two {
+            self.moved_at = Some(clock);
+        }
     }
 
     /// Returns the bytes that have arrived since the last report. They are progress if the follower `lacks_entries`.
     fn add(&mut self, report: StallReport, clock: Time, lacks_entries: bool) -> u64 {
+        self.has_two = self.latest.is_some();
         let bytes = self.latest.replace(report).map_or(0, |earlier| report.received.saturating_sub(earlier.received));
         if self.first_at.is_none() {
             (self.first_at, self.counted_carry) = (Some(clock), self.carried_at);
@@ -90,8 +95,10 @@ impl Leader {
         };
         let verdict = self.health.review(now, &core.config, seen);
         if self.health.take_question(now, core.config.lease) {
-            let bytes =
-                self.health.challenges().map(|is_stuck| if is_stuck { Sample::of_tail(core).bytes() } else { 0 });
+            // The host's other leaders must know this size before they challenge anyone.
+            let stuck = self.health.may_be_stuck().then(|| Sample::of_tail(core).bytes());
+            let stuck = stuck.map_or(0, |bytes| core.checker.note_stuck(bytes));
+            let bytes = self.health.challenges().map(|is_stuck| if is_stuck { stuck } else { 0 });
             let challenge = bytes.map(|bytes| Challenge::new(bytes, self.health.wait()));
             for (&id, progress) in &mut self.followers {
                 if progress.questions.take_turn(now, progress.silence(now, self.elected_at), core.config.lease) {
@@ -149,7 +156,9 @@ impl Leader {
     fn sum_up(&self, core: &RaftCore, now: Time) -> Followers {
         let lease = core.config.lease;
         // Behind a long queue, a follower answers only old rounds, or none. It still says that it waits.
-        let is_waiting = |it: &Progress| self.health.is_outdone(now) && now < it.waits_until + lease;
+        // That is enough once its links have passed, or if the leader has no tail to lose.
+        let is_enough = self.health.is_outdone(now) || core.log.is_all_committed();
+        let is_waiting = |it: &Progress| is_enough && now < it.waits_until + lease;
         let is_able = |it: &Progress| {
             (it.heard().is_some_and(|round| now - round.sent < lease * LEASES_OF_SILENCE) || is_waiting(it))
                 && matches!(it.phase, Phase::Running | Phase::Probation)
@@ -166,6 +175,7 @@ impl Leader {
             could_take_over,
             are_flushing: self.quorum_value(core, true, |it| Some(it.is_only_flushing())) == Some(true),
             reported_at: voters().filter_map(|it| it.reports.first_at).min(),
+            is_measured: voters().any(|it| it.reports.has_two),
             moved_at: voters().filter_map(|it| it.reports.moved_at(it.held)).max(),
             moved: voters().fold(0, |sum, it| sum.saturating_add(it.reports.moved)),
         }

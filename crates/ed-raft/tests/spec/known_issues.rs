@@ -393,13 +393,29 @@ fn a_failover_over_long_links_takes_a_lease_and_three_round_trips() {
 fn a_leader_whose_last_tail_took_twenty_leases_takes_no_second_one() {
     let mut group = Group::default();
     play(&mut group, "group a b c, hold entries from a to b c, hold heartbeats from a to b c");
-    play(&mut group, "put x at a, wait 1s campaigning b");
-    for step in 1..=8 {
-        play(&mut group, &format!("received {} at b, wait 400ms campaigning b", step * 400_000));
+    play(&mut group, "put x at a");
+    for step in 1..=80 {
+        play(&mut group, &format!("received {} at b, wait 50ms campaigning b", step * 50_000));
     }
     play(&mut group, "deliver entries from a to b c, deliver heartbeats from a to b c, wait 200ms campaigning b");
     assert_eq!(play(&mut group, "fate x at b"), "x is durable");
     assert!(play(&mut group, "put y at a").contains("refuses"), "known issue: the slow leader takes another write");
+}
+
+/// The link of a is so narrow that its small messages queue for fifteen leases, while other groups' bytes go on arriving.
+#[test]
+#[should_panic(expected = "known issue: the followers wait for a leader that has left")]
+fn a_leader_whose_link_cannot_carry_its_release_is_replaced_within_fifteen_leases() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, hold entries from a to b c, put x at a, wait 800ms, deliver entries from a to b c");
+    assert_eq!(play(&mut group, "fate x at a"), "x is durable");
+    play(&mut group, "hold messages from a to b c, step_down a");
+    for bytes in 1..=60 {
+        play(&mut group, &format!("received {bytes} at b, received {bytes} at c, wait 50ms campaigning b"));
+    }
+    let in_time = play(&mut group, "get at b");
+    assert_eq!(play(&mut group, "deliver messages from a to b c, wait 2s campaigning b, get at b"), "b reads x");
+    assert_eq!(in_time, "b reads x", "known issue: the followers wait for a leader that has left");
 }
 
 /// The entries that c lacks take over five leases to reach it.

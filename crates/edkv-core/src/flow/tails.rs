@@ -296,7 +296,9 @@ impl TailShare {
         (self.is_queued, self.has_memory_turn) = (place.is_some(), turn.is_some());
         let Some(Place { waiters, .. }) = place else { return lapses_at };
         woken.extend(waiters.extract_if(.., |(until, _)| *until <= now).map(|(_, waker)| waker));
-        waiters.iter().map(|&(until, _)| until).fold(lapses_at, Time::min)
+        // A leader that learns of a stall may be asleep, and resigns only in its next poll.
+        let due = if self.follows_a_stall { now } else { lapses_at };
+        waiters.iter().map(|&(until, _)| until).fold(due, Time::min)
     }
 }
 

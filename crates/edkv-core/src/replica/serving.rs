@@ -166,9 +166,18 @@ impl Shard {
             let admit = |it: &mut Leading| {
                 it.throttle.admit(now.time, &self.replica, rate, is_writable, &mut self.output.woken)
             };
-            self.leading.as_deref_mut().map_or(Ok(()), admit).inspect_err(|_| self.throttled += 1)?;
+            self.leading.as_deref_mut().map_or(Ok(()), admit).inspect_err(|_| self.note_throttled())?;
         }
         Ok(self.leading.as_ref().map_or(0, |it| it.throttle.unsent()))
+    }
+
+    /// A sleeping leader needs a poll, or it would never learn that the writes which hold the node's budget have stalled.
+    #[cold]
+    fn note_throttled(&mut self) {
+        self.throttled += 1;
+        if self.replica.status().is_asleep() && self.lead().throttle.awaits_budget() {
+            self.schedule(Urgency::Writes);
+        }
     }
 
     #[inline(always)]

@@ -27,6 +27,7 @@ mod rota;
 mod sleep;
 mod snapshots;
 mod splits;
+mod stalls;
 mod starvation;
 mod stops;
 mod waiting;

@@ -173,6 +173,11 @@ impl Throttle {
         least.filter(|(_, credit)| *credit <= self.unsent as i64).map(|&(id, _)| Bottleneck::Follower(id))
     }
 
+    /// Whether the write that has just been throttled waits for the node's budget.
+    pub(in crate::replica) fn awaits_budget(&self) -> bool {
+        self.awaits_budget
+    }
+
     /// Keeps the `waker` of the write that has just been throttled, if that waits for the node's budget.
     pub(in crate::replica) fn keep_waker(&mut self, until: Time, waker: Waker) -> Option<Waker> {
         let Some(share) = self.share.as_mut().filter(|_| self.awaits_budget) else { return Some(waker) };
@@ -191,6 +196,10 @@ impl Throttle {
             replica.hints().note_link_wait(now, since);
         }
         self.share.iter_mut().for_each(|share| share.note_poll(now));
+        // The share may be idle, since a stalled write can count as delivered.
+        if let Some(share) = self.share.as_mut().filter(|_| replica.status().has_stalled()) {
+            share.report_stall(replica.committed_meta().last().index + 1);
+        }
         let Some(share) = self.share.as_mut().filter(|it| !it.is_idle()) else {
             self.queued_since = None;
             return Time::NEVER;
@@ -202,9 +211,6 @@ impl Throttle {
         self.queued_since = share.is_queued().then(|| self.queued_since.unwrap_or(now));
         if let Some(since) = self.queued_since {
             replica.hints().note_link_wait(now, since);
-        }
-        if replica.status().has_stalled() {
-            share.report_stall(replica.committed_meta().last().index + 1);
         }
         if share.take_stall() {
             replica.hints().share_a_stall(now);
