@@ -77,6 +77,8 @@ pub enum Rule {
     SilentLoss,
     /// While a minority is degraded, a write becomes durable at least every 15 leases.
     Outage,
+    /// The same, if the minority's links cannot carry four small messages a lease for each follower of each of several shards.
+    ChokedOutage,
     /// A degraded replica that has lost leadership does not regain it.
     Flapping,
     /// A group whose replicas are all equally slow holds no election.

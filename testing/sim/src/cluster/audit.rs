@@ -195,7 +195,7 @@ impl Cluster {
 
     pub(super) fn give_up_the_cluster(&mut self) {
         (self.audit, self.op) = (None, None);
-        self.machines.iter_mut().for_each(|machine| machine.loss = None);
+        self.machines.iter_mut().for_each(|machine| (machine.loss, machine.has_blind_marker) = (None, false));
         self.name_in_files(None, 100);
     }
 

@@ -261,7 +261,9 @@ impl Cluster {
         let (cluster, data) = self.machines[id].old_disks.remove(self.rng.u32(..copies) as usize);
         let is_ours = self.audit.as_ref().is_some_and(|audit| audit.id == cluster);
         let is_hidden = is_ours && is_only_loss && self.file.replicas > 1 && self.rng.bool();
-        if is_ours && running != cluster && !is_hidden {
+        // Only a witness could reveal such a copy. Without one it is a hidden loss, and not the only loss.
+        let is_undetectable = self.machines[id].has_blind_marker && !self.has_witnesses;
+        if is_ours && (running != cluster || is_undetectable) && !is_hidden {
             return;
         }
         self.trace(format_args!("FAULT OldDisk of {}, from {cluster}, hidden {is_hidden}", self.machines[id].name));
@@ -299,6 +301,7 @@ impl Cluster {
                 _ => latest.has_removed(&machine.name),
             };
             machine.loss.take_if(|_| is_whole);
+            machine.has_blind_marker &= !is_whole;
         }
     }
 }

@@ -37,6 +37,8 @@ pub(super) struct Machine {
     pub(super) has_left: bool,
     /// How the machine lost data. Cleared once the machine has caught up.
     pub(super) loss: Option<Loss>,
+    /// Whether the freshness marker was made after that loss, so that it cannot tell an old copy from the lost disk.
+    pub(super) has_blind_marker: bool,
     /// While the volume is unmounted: the real data directory, and when it will be mounted again.
     pub(super) unmounted: Option<(MemDisk, Time)>,
     /// Whether an init wrote to the empty mount point, whose freshness marker then reports a loss in the real
@@ -129,6 +131,8 @@ impl Cluster {
             return self.leave(id, placement.first_id());
         };
         let owner = bootstrap::owner(&placement, number);
+        let is_marker_new = !machine.disks.tmpfs.borrow().contains_key(&owner.to_string());
+        machine.has_blind_marker |= machine.loss.is_some() && is_marker_new;
         // Some starts crash halfway.
         while self.rng.percent(20) {
             machine.disks.entropy.set(self.rng.u64(..));

@@ -44,7 +44,9 @@ impl<H: Host> World<H> {
     pub(super) fn count_received(&mut self, from: NodeId, to: NodeId) -> u64 {
         let crossing =
             self.machines[from].uplink.partly_sent(to).filter(|&bytes| self.refuses(from, to, bytes).is_none());
-        let link = self.link(from, to);
+        let (now, link) = (self.event_queue.now, self.link(from, to));
+        // No part of a message passes one that blocks the connection.
+        let crossing = crossing.filter(|_| now >= link.blocked_until);
         link.counted = link.counted.max(link.delivered + crossing.unwrap_or(0));
         link.counted
     }

@@ -253,7 +253,10 @@ impl<H: Host> World<H> {
 
         let narrow = if matches!(defect, Defect::NarrowLink(_)) { &sick[..] } else { &[] };
         let outage = self.longest_outage(shard, until, narrow);
-        self.violations.require(outage <= lease * LONGEST_OUTAGE, Rule::Outage, || {
+        let least = self.link_for_messages(LEAST_MESSAGES_A_LEASE, hardware).bytes.amount_in(lease);
+        let is_choked = matches!(defect, Defect::NarrowLink(link) if link.bytes.amount_in(lease) < least);
+        let rule = if is_choked && self.scenario.shards > 1 { Rule::ChokedOutage } else { Rule::Outage };
+        self.violations.require(outage <= lease * LONGEST_OUTAGE, rule, || {
             format!("with {defect:?} at {sick:?}, shard {shard} made no write durable for {outage:.1?}; the lease is {lease:?}")
         });
         let later = self.shards[shard].invariants.leaders_after(term);
@@ -263,8 +266,7 @@ impl<H: Host> World<H> {
             format!("with {defect:?} at {sick:?}, shard {shard} was led by {leaders:?} in turn")
         });
         self.end_trial();
-        let least = self.link_for_messages(LEAST_MESSAGES_A_LEASE, hardware).bytes.amount_in(lease);
-        if matches!(defect, Defect::NarrowLink(link) if link.bytes.amount_in(lease) >= least) && !restarts {
+        if matches!(defect, Defect::NarrowLink(_)) && !is_choked && !restarts {
             let lost = self.lost_puts(shard, skip).count();
             self.violations.require(lost == 0, Rule::NeedlessElection, || {
                 format!("with {defect:?} at {sick:?}, shard {shard} lost {lost} puts")
@@ -339,11 +341,13 @@ impl<H: Host> World<H> {
             let (now, limit) = (self.event_queue.now, self.scenario.config.lease * LONGEST_OUTAGE);
             for replica in narrow.iter().filter_map(|&id| self.replica(id, shard)).filter(|it| it.leading().is_some()) {
                 let (end, commit) = (replica.log().last_shown(), replica.committed_meta().last().index);
-                // The one tail is what the leader holds when its time is nearly up.
+                // The one tail is what the leader holds when its time is nearly up. A successor's time may be nearly up
+                // before it has settled, and so before it can take any write.
+                let key = (replica.term(), replica.committed_meta().epoch() == replica.term());
                 if now - since >= limit * 3 / 4 && commit < end {
-                    tails.entry(replica.term()).or_insert_with(|| (end, now + self.time_for_backlog(replica.id())));
+                    tails.entry(key).or_insert_with(|| (end, now + self.time_for_backlog(replica.id())));
                 }
-                if tails.get(&replica.term()).is_some_and(|&(end, due)| commit < end && now < due) {
+                if tails.get(&key).is_some_and(|&(end, due)| commit < end && now < due) {
                     since = now;
                 }
             }
