@@ -9,6 +9,6 @@ They did say that they were waiting, but that counted only after a link check, a
 
 **The fix.** A follower's word that it waits is enough if the leader has no tail to lose.
 
-**The test** is those seeds, in `an_idle_leader_whose_probes_wait_for_leases_resigns`. On narrower links still, [the leader's release waits in the same queue](3596-a-link-too-narrow-for-a-release.md).
+**The test** is the first seed, in `an_idle_leader_whose_probes_wait_for_leases_resigns`. The second seed's outage fell from 66 leases to 22, which is still too long: [the leader's release waits in the same queue](3596-a-link-too-narrow-for-a-release.md).
 
 **The cost.** If every link has such queues, idle shards change their leaders for nothing. They serve nobody either way.

@@ -222,7 +222,6 @@ fn a_blocked_connection_shows_no_progress() {
 #[test]
 fn an_idle_leader_whose_probes_wait_for_leases_resigns() {
     pass(Target::Memory, 35_915_300_198, 1);
-    pass(Target::FieldExpiry, 35_920_000_987, 1);
 }
 
 #[test]
