@@ -26,23 +26,27 @@ The seeds begin between 35,900,000,000 and 35,990,000,000. "Every target" is in 
 | With [3592](bugs/3592-an-idle-leader-without-a-lease-stayed.md), and all of 3594 | 973 such trials | 120,000 | 11 |
 | The same | Every target | 13,800 | 0 |
 | With [3593](bugs/3593-one-report-passed-for-a-stall.md), but not its sibling | The two trials: CI's fixed seeds | 10,600 | 0 |
-| The same | The two trials: `raft`, `node` and `memory` | 117,500 | 2 |
-| With every fix | Every target | 27,602 | 0 |
-| The same | `cluster`, `splits`, `rewind` and `sleep` | 3,690 | 0 |
+| The same | The two trials: `raft`, `node` and `memory` | 162,500 | 3 |
+| With every fix | Every target | 35,204 | 0 |
+| The same | `cluster`, `splits`, `rewind` and `sleep` | 4,962 | 0 |
 
 The failures on the narrowest links that outlast 3592 are [3596](bugs/3596-a-link-too-narrow-for-a-release.md), which is open. We traced five of them.
 
 The 37 property tests that draw from the sources passed with 17 or more other seeds each, set by `PROPTEST_RNG_SEED`.
 The overload tests have fixed seeds, but any change to the protocol shifts their course. Two failed on the way, as 3590 and 3593 tell. All 45 of CI's pass with every fix, and the simulator catches the 22 mutants of leases, stalls and handovers.
 
-## One that is left
+## Two that are left
 
 `memory` seed 35915300212 stops a shard for 20 leases, and loses nothing. The leader's disk is slow, and another shard's unflushed writes hold its memory. It crashes after seven leases, just before it would have resigned.
-It has then forgotten its disk's fault, wins the next election, and takes eight leases more to resign. That was one of over 100,000 seeds of `memory`. No fix was tried, so it has no mark, and a draw that meets it fails.
+It has then forgotten its disk's fault, wins the next election, and takes eight leases more to resign.
+
+`memory` seed 35962000547 stops a shard for 19 leases, and loses nothing. Each of the leader's flushes takes four leases, which is under the deadline. After each flush two other shards write, and the third gets no write in. By the trace it waits for memory, but we did not confirm that.
+
+Each was one of over 100,000 seeds of `memory`. No fix was tried, so neither has a mark, and a draw that meets one fails.
 
 ## The chance that a draw fails
 
 Before, by these rates, it was about 40%: a tenth each for `memory`, `cluster` and `raft`, and a fifth for the variants of `node`. All but the first rest on one to three failures.
 
-The one cause that we know and that can still fail a draw accounts for under 1%. But the last new cause came after about four draws' worth of the two trials, and the targets that run whole clusters have had only about four draws in all.
+Those two account for under 1% of draws. But the last rounds of the two trials still found two new causes, and the targets that run whole clusters have had only about five draws in all.
 So causes that nobody has met may still fail one draw in ten, or more.
