@@ -39,14 +39,15 @@ The overload tests have fixed seeds, but any change to the protocol shifts their
 
 `memory` seed 35915300212 stops a shard for 20 leases, and loses nothing. The leader's disk is slow, and another shard's unflushed writes hold its memory. It crashes after seven leases, just before it would have resigned.
 It has then forgotten its disk's fault, wins the next election, and takes eight leases more to resign.
+Seed 35963200244 is the same story with links that drop large messages. In both, the shard had no tail at the crash, so its replica was not on probation.
 
 `memory` seed 35962000547 stops a shard for 19 leases, and loses nothing. Each of the leader's flushes takes four leases, which is under the deadline. After each flush two other shards write, and the third gets no write in. By the trace it waits for memory, but we did not confirm that.
 
-Each was one of over 100,000 seeds of `memory`. No fix was tried, so neither has a mark, and a draw that meets one fails.
+Those were three of over 100,000 seeds of `memory`, and the last two fail at `8d84b748` too. No fix was tried, so neither has a mark, and a draw that meets one fails.
 
 ## The chance that a draw fails
 
 Before, by these rates, it was about 40%: a tenth each for `memory`, `cluster` and `raft`, and a fifth for the variants of `node`. All but the first rest on one to three failures.
 
-Those two account for under 1% of draws. But the last rounds of the two trials still found two new causes, and the targets that run whole clusters have had only about five draws in all.
+Those two causes account for about 1% of draws. But the last rounds of the two trials still found two new causes, and the targets that run whole clusters have had only about five draws in all.
 So causes that nobody has met may still fail one draw in ten, or more.
