@@ -426,6 +426,7 @@ These four are running records, and are long.
 - 3440 [The final build, checked again](3440-the-final-build-checked.md)
 - 3445 [The old cases and the walls, on 0.2.0](3445-the-walls-on-0.2.0.md)
 - 3450 [The remaining targets, measured](3450-the-remaining-targets-measured.md)
+- 3599 [Sweeps before the release](3599-sweeps-before-the-release.md)
 
 ## Bugs
 
