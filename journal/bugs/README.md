@@ -645,7 +645,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3006 [A large hash was refused while it fitted](3006-a-large-hash-was-refused-while-it-fitted.md): not explained.
 - 3351 [An empty standby was promoted while its import attached](3351-an-empty-standby-was-promoted-while-its-import-attached.md)
 - 3402 [Turns at the memory went unused](3402-turns-at-the-memory-went-unused.md)
-- 3460 [A check was smaller than the message that blocked the link](3460-a-check-was-smaller-than-what-blocked-the-link.md): open.
 - 3500 [A forgotten shard's receipt was confirmed](3500-a-forgotten-shards-receipt-was-confirmed.md)
 - 3501 [Half a shard passed for a whole backup](3501-half-a-shard-passed-for-a-whole-backup.md)
 - 3502 [The Rust client's map only grew](3502-the-rust-clients-map-only-grew.md)
