@@ -48,5 +48,8 @@ pub const MAX_KEY_BYTES: usize = 64 << 10;
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 /// The longest request that a node accepts, framing included.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+/// The same, for an operator's request that carries a chunk of keys. No chunk divides a record, and the reply that an id
+/// keeps may fill a log entry of 16 MiB.
+pub const MAX_CHUNK_REQUEST_BYTES: usize = 32 << 20;
 /// The longest reply that a node sends, however much memory the node has.
 pub const MAX_REPLY_BYTES: usize = 256 << 20;

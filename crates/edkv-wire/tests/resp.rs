@@ -238,3 +238,19 @@ proptest! {
         prop_assert_eq!(text, format!("{history:016x}-{shard}-{epoch}-{index}"));
     }
 }
+
+#[test]
+fn only_an_admins_chunk_of_keys_may_exceed_the_limit_on_requests() {
+    for (name, is_admin, bytes, is_taken) in [
+        ("ED.INIT", true, 17 << 20, true),
+        ("SET", true, 17 << 20, false),
+        ("ED.RECOVER", true, 17 << 20, true),
+        ("ED.RECOVER", false, 17 << 20, false),
+        ("ED.RECOVER", true, 32 << 20, false),
+    ] {
+        let start = format!("*3\r\n${}\r\n{name}\r\n$2\r\na0\r\n${bytes}\r\n", name.len());
+        let mut parser = RequestParser::default();
+        parser.fit_limit_to(start.as_bytes(), is_admin);
+        assert_eq!(parser.parse(start.as_bytes()).is_ok(), is_taken, "{name} of {bytes} bytes");
+    }
+}

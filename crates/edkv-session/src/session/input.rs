@@ -12,7 +12,7 @@ use super::Suspended;
 use super::replies::End;
 use crate::commands::Progress;
 use crate::dispatch::{Lookahead, Parsed, Part, Requests, dispatch};
-use crate::{Args, Attempt, Call, Caller, Node, Observed};
+use crate::{Args, Attempt, Call, Caller, Node, Observed, Right};
 
 /// A pipeline that has run for this long yields to the other connections of its thread.
 const LONGEST_RUN: Duration = Duration::from_millis(2);
@@ -78,6 +78,7 @@ impl Input {
         if self.skipped.is_some() {
             return Ok(self.skip(call, run.input, &mut run.consumed));
         }
+        self.parser.fit_limit_to(&run.input[run.consumed..], call.caller.has(Right::Admin));
         match self.parser.parse(&run.input[run.consumed..]) {
             Ok(Some(request)) => {
                 let args: SmallVec<[_; 8]> = request.args.iter().collect();
@@ -86,7 +87,7 @@ impl Input {
             Ok(None) => return Ok(false),
             Err(error) => run.consumed += self.abandon(call, error),
         }
-        self.parser.shrink();
+        self.parser = RequestParser::default();
         Ok(true)
     }
 

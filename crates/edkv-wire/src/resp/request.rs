@@ -5,10 +5,13 @@ use std::ops::{Index, Range};
 use memchr::memchr;
 
 use super::{ProtocolError, Skipped, Stop, inline, line_end, number_line};
-use crate::MAX_REQUEST_BYTES;
+use crate::{MAX_CHUNK_REQUEST_BYTES, MAX_REQUEST_BYTES};
 
 /// The parser keeps capacity for this many arguments, and frees the excess after a longer request.
 const ARGS_KEPT: usize = 1024;
+/// How the command line begins the requests that may carry a chunk of keys.
+const WITH_CHUNKS: [&[u8]; 3] =
+    [b"*4\r\n$10\r\nED.ARCHIVE\r\n", b"*3\r\n$7\r\nED.INIT\r\n", b"*3\r\n$10\r\nED.RECOVER\r\n"];
 
 /// The limits on one request. The store checks the sizes of keys and values.
 #[derive(Clone, Copy, Debug)]
@@ -108,6 +111,12 @@ impl RequestParser {
     /// A parser that rejects requests that exceed `limits`.
     pub fn new(limits: Limits) -> Self {
         Self { limits, ..Self::default() }
+    }
+
+    /// Sets a node's limit on bytes for the request at the start of `input`, by whether an admin sends a chunk of keys in it.
+    pub fn fit_limit_to(&mut self, input: &[u8], is_admin: bool) {
+        let has_chunk = is_admin && WITH_CHUNKS.iter().any(|start| input.starts_with(start));
+        self.limits.request_bytes = if has_chunk { MAX_CHUNK_REQUEST_BYTES } else { MAX_REQUEST_BYTES } as u32;
     }
 
     /// Parses the request at the start of `input`.

@@ -1,6 +1,7 @@
 //! The archive, and going back in time.
 
 mod faults;
+mod large_records;
 mod restoring;
 mod s3;
 
