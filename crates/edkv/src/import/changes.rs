@@ -17,9 +17,11 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
+use super::Fault;
 use super::asking::ask;
-use super::pipeline::SILENCE_LIMIT;
-use super::source::Source;
+use super::pipeline::{Pipeline, SILENCE_LIMIT};
+use super::source::{Source, offset_in};
+use super::value::Server;
 
 /// The most memory for the names of changed keys, and what each takes beside its bytes.
 const MOST_BYTES: usize = 1 << 30;
@@ -105,6 +107,14 @@ impl Changes {
             }
             sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    /// Whether `key` has changed between the last [`Self::take`] and this call. `from` leads to its master, which is `master`.
+    pub(super) async fn has_by_now(&self, key: &[u8], master: usize, from: &Pipeline) -> Result<bool> {
+        let info = from.call("INFO", b"replication", &[]).await.map_err(Fault::into_error)?;
+        let mut offsets = vec![0; master];
+        offsets.push(offset_in(info.as_str().unwrap_or_default())?);
+        self.reach(&offsets).await.map(|()| self.has(key))
     }
 
     /// The keys that have changed since the last call.

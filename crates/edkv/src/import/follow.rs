@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::access::{Access, Standing};
 use super::changes::Changes;
+use super::histories::Histories;
 use super::note::{Dismissed, Entry, POLL_EVERY, Request, Stage};
 use super::pass::{Findings, Mode, Pass};
 use super::pipeline::Pipeline;
@@ -38,6 +39,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const QUIET_FOR: Duration = Duration::from_secs(1);
 /// How many keys that changed in that time are compared at once.
 const KEYS_IN_FLIGHT: usize = 64;
+/// How often the import looks for a recovered shard, and (below) how long it waits for a shard to answer.
+const CHECK_HISTORIES_EVERY: Duration = Duration::from_secs(2);
+const CHECK_HISTORIES_FOR: Duration = Duration::from_millis(500);
 /// How often the lag is printed, if standard error is no terminal.
 const PRINT_EVERY: Duration = Duration::from_secs(10);
 
@@ -70,6 +74,14 @@ impl Attached {
     }
 }
 
+/// Whether the source's clients may write during a round.
+#[derive(Clone, Copy, PartialEq)]
+enum Writers {
+    Running,
+    /// The cut-over fails if they write all the same. So a key changes only by expiring, as its copy does too.
+    Stopped,
+}
+
 /// A cut-over cannot be made, but the copy is as good as before.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -81,6 +93,7 @@ pub(super) struct Follower<'a> {
     access: Access,
     entry: Entry<'a>,
     shard_count: u32,
+    histories: Histories,
     passes: u32,
     /// How long the last round took.
     round_time: Duration,
@@ -104,6 +117,7 @@ impl<'a> Follower<'a> {
             access,
             entry,
             shard_count,
+            histories: Histories::default(),
             passes: 0,
             round_time: Duration::ZERO,
             skipped: BTreeMap::new(),
@@ -147,10 +161,14 @@ impl<'a> Follower<'a> {
         // `edkv promote` needs a moment to read a refusal.
         sleep(RETRY_AFTER / 4).await;
         self.entry.set(Stage::Copying, None).await?;
+        // A recovered shard takes no writes until the operator has said what it is.
+        Access::to(&self.target.client, self.policy).await?;
         let source = old.rediscover().await?;
         check_clocks(&source, &self.target.client, RETRY_AFTER * 5).await?;
         self.shard_count = self.target.client.count_shards().await?;
-        Attached::to(&source, self.policy.pattern()).await
+        let attached = Attached::to(&source, self.policy.pattern()).await?;
+        ensure!(!attached.source.has_restarted_empty_since(old), Dismissed(RESTARTED_EMPTY));
+        Ok(attached)
     }
 
     async fn check_link(&self) -> Result<()> {
@@ -163,16 +181,20 @@ impl<'a> Follower<'a> {
     async fn follow(&mut self, attached: &mut Attached) -> Result<()> {
         let entry = self.entry;
         entry.unless_replaced(self.copy_everything(attached)).await?;
-        self.round(attached).await?;
+        self.round(attached, Writers::Running).await?;
         self.answered = self.entry.request().await?;
         self.entry.set(Stage::Following, None).await?;
         eprintln!("Following the source. `edkv promote --stop-source` cuts over.");
         let (status, mut printed_at, mut whole_at) = (ProgressBar::new_spinner(), Instant::now(), Instant::now());
-        let mut named = BTreeSet::new();
+        let (mut named, mut checked_at) = (BTreeSet::new(), Instant::now());
         loop {
             let began = Instant::now();
-            let count = self.round(attached).await?;
+            let count = self.round(attached, Writers::Running).await?;
             self.check_link().await?;
+            if checked_at.elapsed() >= CHECK_HISTORIES_EVERY {
+                self.histories.check_answering(self.target, CHECK_HISTORIES_FOR).await?;
+                checked_at = Instant::now();
+            }
             // Until this round ended, edkv had only the writes from before the last one.
             let lag = whole_at.elapsed().as_millis();
             whole_at = if count.is_some() { began } else { whole_at };
@@ -203,18 +225,20 @@ impl<'a> Follower<'a> {
         }
     }
 
-    fn pass<'p>(&'p self, source: &'p Source, mode: Mode, shards: &BTreeSet<u32>) -> Pass<'p> {
+    fn pass<'p>(&'p self, attached: &'p Attached, mode: Mode, writers: Writers, shards: &BTreeSet<u32>) -> Pass<'p> {
+        let (source, changes) = (&attached.source, (writers == Writers::Running).then_some(&attached.changes));
         let shards = BTreeMap::from_iter(shards.iter().map(|&shard| (shard, Findings::default()))).into();
-        Pass { source, target: self.target, policy: self.policy, access: self.access, mode, shards }
+        Pass { source, target: self.target, policy: self.policy, access: self.access, mode, changes, shards }
     }
 
     async fn copy_everything(&mut self, attached: &Attached) -> Result<()> {
         let mut unfinished = BTreeSet::from_iter(0..self.shard_count);
         self.skipped.clear();
+        self.histories = Histories::of(self.target, self.shard_count).await?;
         while !unfinished.is_empty() {
             self.passes += 1;
             let progress = progress_bar(self.passes, attached.source.key_count());
-            let findings = self.pass(&attached.source, Mode::Mirror, &unfinished).run(&progress).await;
+            let findings = self.pass(attached, Mode::Mirror, Writers::Running, &unfinished).run(&progress).await;
             progress.finish_and_clear();
             let findings = findings?;
             eprintln!("Pass {}: {}", self.passes, describe(&findings));
@@ -229,12 +253,12 @@ impl<'a> Follower<'a> {
     }
 
     /// Returns how many keys were copied, unless some must be copied again.
-    async fn round(&mut self, attached: &mut Attached) -> Result<Option<usize>> {
+    async fn round(&mut self, attached: &mut Attached, writers: Writers) -> Result<Option<usize>> {
         let began = Instant::now();
         attached.catch_up().await?;
         let (keys, client) = (attached.changes.take(), &self.target.client);
         let shards = BTreeSet::from_iter(keys.iter().map(|key| client.shard_of(key)));
-        let pass = self.pass(&attached.source, Mode::Changed, &shards);
+        let pass = self.pass(attached, Mode::Changed, writers, &shards);
         let (findings, temporaries) = self.target.noting_temporaries(pass.run_on(&keys, &attached.pipelines)).await;
         let findings = findings?;
         ensure!(client.shard_count() == self.shard_count, "a shard has been split");
@@ -256,11 +280,11 @@ impl<'a> Follower<'a> {
         Ok(is_whole.then_some(keys.len()))
     }
 
-    /// On return, edkv durably has all that the source had at the call.
-    async fn last_round(&mut self, attached: &mut Attached) -> Result<()> {
+    /// On return, edkv durably has all that the source had at the call, apart from the skipped keys.
+    async fn last_round(&mut self, attached: &mut Attached, writers: Writers) -> Result<()> {
         attached.changes.put_back(self.with_groups.clone());
-        while self.round(attached).await?.is_none() {}
-        Ok(())
+        while self.round(attached, writers).await?.is_none() {}
+        self.histories.check(self.target).await
     }
 
     /// Leaves out the keys that were skipped only because they changed while they were read.
@@ -311,7 +335,7 @@ impl<'a> Follower<'a> {
     ) -> Result<()> {
         let not_now = |error: anyhow::Error| NotNow(format!("{error:#}"));
         self.check_all_taken(attached, request).await?;
-        self.last_round(attached).await?;
+        self.last_round(attached, Writers::Running).await?;
         if request.stops_source {
             // The writers would be stopped for about as long as that round took.
             let (needed, allowed) = (self.round_time.as_millis(), request.time_limit.as_millis() / 3);
@@ -331,7 +355,7 @@ impl<'a> Follower<'a> {
             check_no_writes_since(attached, writes).await?;
             self.check_only_expiries(attached).await?;
         }
-        self.last_round(attached).await?;
+        self.last_round(attached, Writers::Stopped).await?;
         check_not_split(&self.target.client, self.shard_count).await?;
         self.check_all_taken(attached, request).await?;
         if let Some(servers) = servers {
@@ -407,6 +431,8 @@ impl<'a> Follower<'a> {
     }
 }
 
+const RESTARTED_EMPTY: &str = "the source has restarted without its keys, so edkv may have the only copy. `edkv promote \
+                               --force` goes on with that copy, and another import would delete it";
 const STILL_WRITTEN: &str = "the source's keys are still being written. Stop the writers, or give --stop-source";
 
 #[derive(Debug, thiserror::Error)]

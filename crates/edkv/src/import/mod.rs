@@ -13,6 +13,7 @@ mod asking;
 mod changes;
 mod follow;
 mod from_edkv;
+mod histories;
 mod list;
 mod note;
 #[cfg(test)]
@@ -26,6 +27,7 @@ mod stopping;
 mod stream;
 mod target;
 mod value;
+mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -42,6 +44,7 @@ use tokio::time::timeout;
 
 use self::access::Access;
 use self::follow::{Attached, Follower};
+use self::histories::Histories;
 use self::note::Entry;
 use self::pass::{Findings, Mode, Pass};
 use self::pipeline::{RateFlags, RateLimit};
@@ -283,6 +286,7 @@ async fn run_passes(source: &Source, target: &Target, policy: &Policy, access: A
     // How many uninterrupted passes each unfinished shard has had.
     let count = target.client.shard_count();
     let mut unfinished: BTreeMap<u32, u32> = (0..count).map(|shard| (shard, 0)).collect();
+    let histories = Histories::of(target, count).await?;
     while !unfinished.is_empty() {
         let shards: Vec<_> = unfinished.keys().copied().collect();
         ensure!(summary.passes < MAX_PASSES, "{MAX_PASSES} passes were not enough for {}", list(&shards));
@@ -291,7 +295,7 @@ async fn run_passes(source: &Source, target: &Target, policy: &Policy, access: A
         let shards = unfinished.iter().map(start).collect::<BTreeMap<_, _>>().into();
         let progress = progress_bar(summary.passes, source.key_count());
         let mode = if summary.passes == 1 && !policy.replace { Mode::Fill } else { Mode::Verify };
-        let findings = Pass { source, target, policy, access, mode, shards }.run(&progress).await;
+        let findings = Pass { source, target, policy, access, mode, changes: None, shards }.run(&progress).await;
         progress.finish_and_clear();
         let findings = findings?;
         eprintln!("Pass {}: {}", summary.passes, describe(&findings));
@@ -309,6 +313,7 @@ async fn run_passes(source: &Source, target: &Target, policy: &Policy, access: A
         }
     }
     check_not_split(&target.client, count).await?;
+    histories.check(target).await?;
     if source.chosen_db.is_none() {
         summary
             .skipped

@@ -7,6 +7,7 @@ use edkv_client::Reply;
 use fastrand::Rng;
 
 use super::Fault;
+use super::stream::Stream;
 use super::value::{Collection, Server, Type, Value};
 
 const WORDS: &str = "0 0 0 1 -1 0-0 1-1 18446744073709551615-18446744073709551615 nan inf 1e999  name length groups \
@@ -62,4 +63,26 @@ async fn no_reply_of_a_source_makes_the_import_panic() {
         }
     }
     assert!(values > 10 && faults > 10, "{values} values and {faults} faults");
+}
+
+#[test]
+fn no_part_of_a_whole_stream_makes_the_import_panic() {
+    let (mut streams, mut faults) = (0, 0);
+    for seed in 0..5000 {
+        let rng = RefCell::new(Rng::with_seed(seed));
+        let or_odd = |usual| if rng.borrow_mut().u8(..20) == 0 { reply(&mut rng.borrow_mut(), 1) } else { usual };
+        let word = |text: &str| or_odd(Reply::Bulk(text.into()));
+        let list = |items: &[Reply]| or_odd(Reply::Array(items.into()));
+        let pending = list(&[list(&[word("1-1"), word("ann"), or_odd(Reply::Int(5)), or_odd(Reply::Int(1))])]);
+        let consumers = list(&[list(&[word("name"), word("ann")])]);
+        let start = ["name", "billing", "last-delivered-id", "1-1", "pending"].map(word);
+        let groups = list(&[list(&[&start[..], &[pending, word("consumers"), consumers]].concat())]);
+        let entries = list(&[list(&[word("1-1"), list(&[word("job"), word("1")])])]);
+        let info = list(&[word("last-generated-id"), word("1-1"), word("entries"), entries, word("groups"), groups]);
+        match Stream::from_full_info(&info, 100) {
+            Ok(stream) => streams += usize::from(stream.has_idle_times_of(&stream)),
+            Err(_) => faults += 1,
+        }
+    }
+    assert!(streams > 10 && faults > 10, "{streams} streams and {faults} faults");
 }

@@ -12,16 +12,22 @@ use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
 
 use super::access::Access;
+use super::changes::Changes;
 use super::pipeline::{Pipeline, STEP};
 use super::source::{Master, Source};
 use super::target::{NoRoom, TEMPORARY_KEYS, Target, looks_temporary};
 use super::value::{Contents, Server, Type, Value, check_size, integer};
-use super::{Fault, KEY_IS_FORBIDDEN, MAX_CLOCK_SKEW_MS, Policy, small_strings};
+use super::{Fault, KEY_IS_FORBIDDEN, MAX_CLOCK_SKEW_MS, Policy, small_strings, whole};
 
 /// The most bytes of values that are being copied at a time. A larger collection is copied alone.
 const BYTES_IN_FLIGHT: usize = 4 * MAX_VALUE_BYTES;
 /// How many steps of a scan are being copied at a time, so that the source, this process and edkv all work at once.
 const STEPS_IN_FLIGHT: usize = 4;
+
+/// While the source is followed, the largest key that a pass reads with [one command](whole), and (below) that a round does.
+/// That holds Redis up, so a pass tries steps first. A round's keys are busy, and steps might never succeed.
+const WHOLE_IN_A_PASS: usize = 1 << 20;
+const WHOLE_IN_A_ROUND: usize = 64 << 20;
 
 /// What a pass expects of its keys.
 #[derive(Clone, Copy, PartialEq)]
@@ -75,6 +81,8 @@ pub(super) struct Pass<'a> {
     pub(super) policy: &'a Policy,
     pub(super) access: Access,
     pub(super) mode: Mode,
+    /// Set while the source is followed, and may take writes. edkv then gets only versions of a key that the source has had.
+    pub(super) changes: Option<&'a Changes>,
     /// The shards that this pass covers. Never borrowed across an `await`.
     pub(super) shards: RefCell<BTreeMap<u32, Findings>>,
 }
@@ -220,7 +228,8 @@ impl Pass<'_> {
         try_join_all(others.into_iter().filter(is_wanted).map(copy)).await.map(drop)
     }
 
-    /// Leaves no older value in edkv. `key` need not be a key at all, and is then no fault whatever its form.
+    /// Leaves an older value in edkv only if the key has changed again, and so is in the next round. `key` need not be a key at
+    /// all, and is then no fault whatever its form.
     async fn copy_changed_key(&self, from: &Pipeline, key: &[u8], memory: &Semaphore) -> Result<Outcome, Fault> {
         let copied = match from.call("EXISTS", key, &[]).await {
             Ok(Reply::Int(0)) => Ok(Outcome::Gone),
@@ -228,10 +237,35 @@ impl Pass<'_> {
             Ok(_) => self.copy_key(from, key, memory).await,
             Err(fault) => return Err(fault),
         };
-        if matches!(copied, Ok(Outcome::Gone) | Err(Fault::Skipped(_))) && key.len() <= MAX_KEY_BYTES {
+        let is_outdated = match copied {
+            Ok(Outcome::Gone) => true,
+            Err(Fault::Skipped(_)) => !self.has_changed(from, key).await?,
+            _ => false,
+        };
+        if is_outdated && key.len() <= MAX_KEY_BYTES {
             self.target.delete(&[key.to_vec()]).await?;
         }
         copied
+    }
+
+    /// Whether the source is known to have changed `key` since this pass began.
+    async fn has_changed(&self, from: &Pipeline, key: &[u8]) -> Result<bool> {
+        let Some(changes) = self.changes else { return Ok(false) };
+        changes.has_by_now(key, self.source.owner_of(key), from).await
+    }
+
+    /// Reads a key of about `size` bytes from the source.
+    async fn read(&self, from: &Pipeline, key: &[u8], of_type: Type, size: usize) -> Result<Option<Value>, Fault> {
+        let limit = if self.mode == Mode::Changed { WHOLE_IN_A_ROUND } else { WHOLE_IN_A_PASS };
+        if self.policy.follow && (size <= limit || of_type == Type::String) {
+            let copy_again = || self.changes.inspect(|changes| changes.put_back([key.to_vec()])).is_some();
+            return whole::read(from, key, of_type, copy_again).await;
+        }
+        let value = Value::read(from, key, of_type).await?;
+        match self.has_changed(from, key).await? {
+            true => Err(Fault::Skipped("it is large, and has changed while it was read".to_owned())),
+            false => Ok(value),
+        }
     }
 
     async fn copy_key(&self, from: &Pipeline, key: &[u8], memory: &Semaphore) -> Result<Outcome, Fault> {
@@ -243,9 +277,10 @@ impl Pass<'_> {
         if of_type == Type::Stream && is_feed_name(key) {
             return Err(Fault::Skipped("edkv uses such names for its change feed".to_owned()));
         }
-        let size = from.size(key, of_type).await?.min(BYTES_IN_FLIGHT);
-        let _reserved = memory.acquire_many(size as u32).await.context("the semaphore is never closed")?;
-        let Some(value) = Value::read(from, key, of_type).await? else { return Ok(Outcome::Gone) };
+        let size = from.size(key, of_type).await?;
+        let reserved = memory.acquire_many(size.min(BYTES_IN_FLIGHT) as u32).await;
+        let _reserved = reserved.context("the semaphore is never closed")?;
+        let Some(value) = self.read(from, key, of_type, size).await? else { return Ok(Outcome::Gone) };
         value.check_limits()?;
         if self.policy.follow && matches!(&value.contents, Contents::Stream(stream) if stream.has_groups()) {
             self.findings(self.target.client.shard_of(key), |findings| findings.with_groups.push(key.into()));

@@ -78,6 +78,9 @@ pub(super) struct Master {
     /// master's view of who owns each slot. For edkv, see [`Led::state`].
     state: String,
     pub(super) replication_id: String,
+    run_id: String,
+    /// Whether the master has no keys, or none from before its process began.
+    has_begun_empty: bool,
     /// The master's counters when the import began.
     activity: Activity,
     /// The number of keys in each database that is not empty.
@@ -185,6 +188,13 @@ impl Source {
         led.flat_map(|led| &led.marks).any(|mark| mark.history == history)
     }
 
+    /// Whether a master of `earlier` has since restarted, and come back without its keys.
+    pub(super) fn has_restarted_empty_since(&self, earlier: &Self) -> bool {
+        let has_restarted =
+            |it: &Master| earlier.masters.iter().any(|old| old.address == it.address && old.run_id != it.run_id);
+        self.masters.iter().any(|master| master.has_begun_empty && has_restarted(master))
+    }
+
     /// The index of the master that would hold `key`.
     pub(super) fn owner_of(&self, key: &[u8]) -> usize {
         self.owners[usize::from(slot(key))]
@@ -262,7 +272,7 @@ impl Master {
         let read = async {
             let info = ask_text(connection, &["INFO", "all"]).await?;
             self.check_info(connection, &info).await?;
-            field(&info, "master_repl_offset").and_then(|it| it.parse().ok()).context("its INFO has no offset")
+            offset_in(&info)
         };
         let offset = timeout(SILENCE_LIMIT, read).await.unwrap_or_else(|_| Err(anyhow!("it does not answer")));
         offset.with_context(|| format!("cannot use the source at {}", self.address))
@@ -405,12 +415,24 @@ async fn describe(connection: &mut Connection, address: &str) -> Result<Master> 
     let (expire_time, field_expiries) = (has("PEXPIRETIME").await?, has("HPEXPIRETIME").await?);
     let features = Features { expire_time, field_expiries, is_edkv: is_edkv(&info) };
     let (state, activity) = observe(connection, &info).await?;
-    let databases = match activity.led() {
+    let databases: BTreeMap<_, _> = match activity.led() {
         Some(led) => [(0, led.keys)].into(),
         None => info.lines().filter_map(database).collect(),
     };
     let replication_id = field(&info, "master_replid").unwrap_or_default().to_owned();
-    Ok(Master { address: address.to_owned(), features, state, replication_id, activity, databases, clock_offset_ms })
+    // The count leaves out the commands of an append-only file.
+    let has_loaded = field(&info, "rdb_last_load_keys_loaded") != Some("0") || field(&info, "aof_enabled") == Some("1");
+    Ok(Master {
+        address: address.to_owned(),
+        features,
+        state,
+        replication_id,
+        run_id: field(&info, "run_id").unwrap_or_default().to_owned(),
+        has_begun_empty: databases.is_empty() || !has_loaded,
+        activity,
+        databases,
+        clock_offset_ms,
+    })
 }
 
 /// The master's state and its counters.
@@ -451,6 +473,11 @@ async fn state_of(connection: &mut Connection, info: &str) -> Result<String> {
 /// What tells a server from every other: its node id in a cluster, and otherwise its run id.
 async fn id_of(connection: &mut Connection, info: &str) -> Result<String> {
     Ok(if is_cluster(info) { own_row(&node_rows(connection).await?)?[0].clone() } else { run_id(info)?.to_owned() })
+}
+
+/// How far a master's replication stream has come.
+pub(super) fn offset_in(info: &str) -> Result<u64> {
+    field(info, "master_repl_offset").and_then(|it| it.parse().ok()).context("its INFO has no offset")
 }
 
 fn run_id(info: &str) -> Result<&str> {

@@ -68,11 +68,22 @@ impl Stream {
             let name = name_in(info)?;
             groups.insert(name.clone(), Group::read(server, key, &name, info).await?);
         }
+        Self::of(&info, entries, groups)
+    }
+
+    /// Parses the reply to `XINFO STREAM FULL`, of a server whose clock is `clock_offset_ms` ahead of this machine's.
+    pub(super) fn from_full_info(info: &Reply, clock_offset_ms: i64) -> Result<Self, Fault> {
+        let entries = rows(info, "entries")?.iter().cloned().map(parse_entry).collect::<Result<_, _>>()?;
+        let group = |info| Ok((name_in(info)?, Group::from_full_info(info, clock_offset_ms)?));
+        Self::of(info, entries, rows(info, "groups")?.iter().map(group).collect::<Result<_, Fault>>()?)
+    }
+
+    fn of(info: &Reply, entries: BTreeMap<Id, Vec<Vec<u8>>>, groups: BTreeMap<Vec<u8>, Group>) -> Result<Self, Fault> {
         Ok(Self {
-            last_id: Id::parse(field(&info, "last-generated-id"))?,
+            last_id: Id::parse(field(info, "last-generated-id"))?,
             // Redis 6 has neither of these.
-            entries_added: field(&info, "entries-added").and_then(Reply::as_int).unwrap_or(entries.len() as i64),
-            max_deleted_id: Id::parse(field(&info, "max-deleted-entry-id")).unwrap_or_default(),
+            entries_added: field(info, "entries-added").and_then(Reply::as_int).unwrap_or(entries.len() as i64),
+            max_deleted_id: Id::parse(field(info, "max-deleted-entry-id")).unwrap_or_default(),
             entries,
             groups,
         })
@@ -172,6 +183,28 @@ impl Group {
             }
             from = pending.keys().next_back().and_then(|last| last.next()).filter(|_| rows.len() == STEP);
         }
+        Self::of(info, consumers, pending)
+    }
+
+    /// `info` is the group's part of `XINFO STREAM FULL`.
+    fn from_full_info(info: &Reply, clock_offset_ms: i64) -> Result<Self, Fault> {
+        let mut consumers: BTreeSet<_> = rows(info, "consumers")?.iter().map(name_in).collect::<Result<_, _>>()?;
+        let mut pending = BTreeMap::new();
+        for row in rows(info, "pending")? {
+            let Some([id, consumer, delivered_at, deliveries]) = row.as_array() else { return Err(malformed()) };
+            let consumer = consumer.as_bytes().unwrap_or_default().to_vec();
+            let time = match integer(delivered_at)? {
+                ..=0 if consumer.is_empty() => RELEASED_MS,
+                time => time.saturating_sub(clock_offset_ms).max(0),
+            };
+            consumers.insert(consumer.clone());
+            let deliveries = integer(deliveries)?;
+            pending.insert(Id::parse(Some(id))?, Pending { consumer, deliveries, delivered_ms: time..=time });
+        }
+        Self::of(info, consumers, pending)
+    }
+
+    fn of(info: &Reply, consumers: BTreeSet<Vec<u8>>, pending: BTreeMap<Id, Pending>) -> Result<Self, Fault> {
         let entries_read = field(info, "entries-read").and_then(Reply::as_int);
         Ok(Self { last_delivered: Id::parse(field(info, "last-delivered-id"))?, entries_read, consumers, pending })
     }
@@ -208,14 +241,18 @@ async fn read_entries(server: &impl Server, key: &[u8]) -> Result<BTreeMap<Id, V
         };
         from = None;
         for entry in items(step.ok_or_else(malformed)?)? {
-            let [id, fields] = items(entry)?.try_into().map_err(|_| malformed())?;
-            let (id, fields) = (Id::parse(Some(&id))?, strings(fields).ok_or_else(malformed)?);
+            let (id, fields) = parse_entry(entry)?;
             size.note(fields.iter().map(Vec::len).sum());
             entries.insert(id, fields);
             from = id.next();
         }
     }
     Ok(entries)
+}
+
+fn parse_entry(entry: Reply) -> Result<(Id, Vec<Vec<u8>>), Fault> {
+    let [id, fields] = items(entry)?.try_into().map_err(|_| malformed())?;
+    Ok((Id::parse(Some(&id))?, strings(fields).ok_or_else(malformed)?))
 }
 
 impl Id {
@@ -238,6 +275,10 @@ impl fmt::Display for Id {
 /// The value of `name` in a reply of `XINFO`.
 fn field<'a>(info: &'a Reply, name: &str) -> Option<&'a Reply> {
     info.as_array()?.chunks(2).find(|pair| pair[0].as_str() == Some(name))?.get(1)
+}
+
+fn rows<'a>(info: &'a Reply, name: &str) -> Result<&'a [Reply], Fault> {
+    field(info, name).and_then(Reply::as_array).ok_or_else(malformed)
 }
 
 fn name_in(info: &Reply) -> Result<Vec<u8>, Fault> {

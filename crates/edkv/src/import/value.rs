@@ -89,7 +89,7 @@ impl Type {
 
 impl Value {
     /// Returns `None` if the key has gone. The reads are not atomic, so a key that changes meanwhile may come out as a
-    /// mixture of its versions. The next pass then finds a difference.
+    /// mixture of its versions. The next pass then finds a difference, or else [`super::whole`] is needed.
     pub(super) async fn read(server: &impl Server, key: &[u8], of_type: Type) -> Result<Option<Self>, Fault> {
         // Asked before the read, since the last such member may expire meanwhile.
         let may_elements_expire = match of_type {
@@ -110,20 +110,29 @@ impl Value {
                 if may_elements_expire {
                     element_expiries = read_element_expiries(server, key, collection, &mut elements).await?;
                 }
-                if elements.is_empty() {
-                    return Ok(None);
-                }
                 Contents::Collection(collection, elements)
             }
-            Type::List => match list::read(server, key).await? {
-                list if list.is_empty() => return Ok(None),
-                list => Contents::List(list),
-            },
+            Type::List => Contents::List(list::read(server, key).await?),
             Type::Stream => match Stream::read(server, key).await {
                 Err(Fault::Skipped(why)) if why.contains(NO_SUCH_KEY) => return Ok(None),
                 stream => Contents::Stream(stream?),
             },
         };
+        Self::with_expiry(server, key, contents, element_expiries).await
+    }
+
+    /// Ends a read. Returns `None` if the key has gone.
+    pub(super) async fn with_expiry(
+        server: &impl Server,
+        key: &[u8],
+        contents: Contents,
+        element_expiries: BTreeMap<Vec<u8>, i64>,
+    ) -> Result<Option<Self>, Fault> {
+        match &contents {
+            Contents::Collection(_, elements) if elements.is_empty() => return Ok(None),
+            Contents::List(list) if list.is_empty() => return Ok(None),
+            _ => {}
+        }
         let expire_time = server.expire_time(key).await?;
         let expires_at = (expire_time != -1).then_some(expire_time);
         Ok((expire_time != -2).then_some(Self { contents, expires_at, element_expiries }))
@@ -186,18 +195,27 @@ impl Collection {
             let items;
             (cursor, items) =
                 scan_step(server.call(command, key, &[&at, b"COUNT", size.count().to_string().as_bytes()]).await?)?;
-            let mut items = items.into_iter();
-            while let Some(name) = items.next() {
-                let value = match self {
-                    Self::Hash => items.next().unwrap_or_default(),
-                    Self::Set => Vec::new(),
-                    Self::SortedSet => canonical_score(&items.next().unwrap_or_default())?,
-                };
+            for element in self.elements_in(items) {
+                let (name, value) = element?;
                 size.note(name.len() + value.len());
                 elements.insert(name, value);
             }
         }
         Ok(elements)
+    }
+
+    /// Gives each name in the `items` of a reply with its value or score.
+    pub(super) fn elements_in(self, items: Vec<Vec<u8>>) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>), Fault>> {
+        let mut items = items.into_iter();
+        std::iter::from_fn(move || {
+            let name = items.next()?;
+            let value = match self {
+                Self::Hash => Ok(items.next().unwrap_or_default()),
+                Self::Set => Ok(Vec::new()),
+                Self::SortedSet => canonical_score(&items.next().unwrap_or_default()),
+            };
+            Some(value.map(|value| (name, value)))
+        })
     }
 }
 
@@ -219,7 +237,7 @@ impl StepSize {
 }
 
 /// Also removes the `members` that have expired since they were read.
-async fn read_element_expiries(
+pub(super) async fn read_element_expiries(
     server: &impl Server,
     key: &[u8],
     collection: Collection,
@@ -272,7 +290,7 @@ pub(super) fn batches<'a, const N: usize>(
 
 /// Servers print one score in different ways, and edkv stores -0 as 0.
 fn canonical_score(text: &[u8]) -> Result<Vec<u8>, Fault> {
-    let score: f64 = String::from_utf8_lossy(text).parse().context("ZSCAN gave a malformed score")?;
+    let score: f64 = String::from_utf8_lossy(text).parse().context("a sorted set has a malformed score")?;
     Ok(format!("{:e}", score + 0.0).into_bytes())
 }
 

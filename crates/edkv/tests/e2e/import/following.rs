@@ -17,9 +17,9 @@ use crate::backups::backup_and_inspect::edkv;
 use crate::security::users::{change, say};
 use crate::support::{Router, address, bulk, single, small, start};
 
-const NO_DELAY: [&str; 2] = ["--repl-diskless-sync-delay", "0"];
-const CUT_OVER: [&str; 3] = ["promote", "--stop-source", "--timeout=60s"];
-const FOLLOWING: &str = "Following the source.";
+pub(super) const NO_DELAY: [&str; 2] = ["--repl-diskless-sync-delay", "0"];
+pub(super) const CUT_OVER: [&str; 3] = ["promote", "--stop-source", "--timeout=60s"];
+pub(super) const FOLLOWING: &str = "Following the source.";
 
 /// `A` and `B` stand for two keys of one slot, and `N` for a number. Many fail for the key's type, which does no harm.
 const COMMANDS: &str = "SET A N|SET A N EX 9000|SET A N PX 20|APPEND A N|INCR A|SETRANGE A 3000 N|GETEX A EX 8000|GETDEL A|\
@@ -88,7 +88,7 @@ impl Load {
     }
 }
 
-fn wait_until_it_says(import: &Import, words: &str, times: usize) -> Result<()> {
+pub(super) fn wait_until_it_says(import: &Import, words: &str, times: usize) -> Result<()> {
     wait_for(words, || {
         let said = import.stderr()?;
         ensure!(said.matches(words).count() >= times, "{said}");
@@ -96,7 +96,7 @@ fn wait_until_it_says(import: &Import, words: &str, times: usize) -> Result<()> 
     })
 }
 
-fn follow(cluster: &Cluster, redis: &Redis, flags: &[&str]) -> Result<Import> {
+pub(super) fn follow(cluster: &Cluster, redis: &Redis, flags: &[&str]) -> Result<Import> {
     let import = Import::start(cluster, redis, &[&["--follow"], flags].concat())?;
     wait_until_it_says(&import, FOLLOWING, 1).map(|()| import)
 }
@@ -105,13 +105,13 @@ fn takes_writes(server: &Server) -> bool {
     !server.call(&["DEL", "nothing"]).is_err_and(|error| error.to_string().contains("NOREPLICAS"))
 }
 
-fn lone(cluster: &Cluster, program: &str) -> Result<Redis> {
+pub(super) fn lone(cluster: &Cluster, program: &str) -> Result<Redis> {
     let redis = Redis::single(cluster, program, &NO_DELAY)?;
     redis.populate(10).map(|()| redis)
 }
 
 /// Redis 7.0 would do, but a newer one sends more kinds of command.
-fn newest_redis() -> String {
+pub(super) fn newest_redis() -> String {
     std::env::var("EDKV_TEST_REDIS").unwrap_or(REDIS.to_owned())
 }
 

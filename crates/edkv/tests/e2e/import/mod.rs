@@ -1,10 +1,12 @@
 //! `edkv import`, from real Redis, Valkey and edkv servers.
 
+mod busy_keys;
 mod cutover;
 mod faults;
 mod following;
 mod from_edkv;
 mod limited_users;
+mod lost_keys;
 mod queues;
 pub(crate) mod redis;
 mod standbys;

@@ -1,0 +1,64 @@
+//! One side loses keys while `edkv import --follow` runs, and the other still has them.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use edkv_lab::{Cluster, Node, Options, Threads, wait_for};
+use edkv_wire::META_GROUP;
+
+use super::following::{CUT_OVER, NO_DELAY, follow, lone, newest_redis};
+use super::redis::Redis;
+use super::{key_count, standby};
+use crate::backups::backup_and_inspect::edkv;
+use crate::recovery::lost_majorities::start_listening;
+use crate::support::{single, small};
+
+/// A shard, and two of its nodes without which shard 0 and the meta group go on. The import talks to shard 0 all the time.
+fn remote_majority(cluster: &Cluster) -> Option<(u32, [&Node; 2])> {
+    let ids = |group| BTreeSet::from_iter(cluster.placement().replicas(group).map(|node| node.id.as_str()));
+    let is_spare = |pair: &[&Node; 2], group| !pair.iter().all(|node| ids(group).contains(node.id()));
+    (1..cluster.options().shards).find_map(|shard| {
+        let nodes = Vec::from_iter(cluster.replicas(shard));
+        let mut pairs = (0..3).map(|first| [nodes[first], nodes[(first + 1) % 3]]);
+        pairs.find(|pair| is_spare(pair, 0) && is_spare(pair, META_GROUP)).map(|pair| (shard, pair))
+    })
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_shard_that_is_recovered_under_an_import_gets_its_keys_again_before_a_cutover() -> Result<()> {
+    let cluster = standby(Options { shards: 2, nodes_per_zone: 2, threads: Threads::Each(1), ..small() })?;
+    let (shard, doomed) = remote_majority(&cluster).context("the groups share too many nodes")?;
+    let redis = lone(&cluster, &newest_redis())?;
+    let import = follow(&cluster, &redis, &[])?;
+
+    doomed.iter().for_each(|node| node.kill());
+    doomed.iter().try_for_each(|node| node.wipe_disk())?;
+    start_listening(&doomed)?;
+    let recover = ["recover", "--yes", "--empty", &format!("--shard={shard}"), "--timeout=60s"];
+    wait_for("a recovery", || edkv(&cluster, &recover, "", 0))?;
+    edkv(&cluster, &["follow", "--timeout=60s"], "", 0)?;
+
+    wait_for("a cut-over", || edkv(&cluster, &CUT_OVER, "", 0))?;
+    redis.check_copied(&cluster, &[])?;
+    import.expect(0)?.says(&format!("shard {shard} has been recovered"));
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_that_restarts_without_its_keys_ends_the_import_and_leaves_the_copy() -> Result<()> {
+    let cluster = standby(single())?;
+    let redis = lone(&cluster, &newest_redis())?;
+    let (import, count) = (follow(&cluster, &redis, &[])?, redis.keys()?.len());
+    let mut restarted = None;
+    import.while_paused(|| {
+        drop(redis);
+        // The application writes at once, so the import never sees an empty source.
+        restarted.insert(Redis::single(&cluster, &newest_redis(), &NO_DELAY)?).call(&["SET", "fare", "paid"]).map(drop)
+    })?;
+    import.expect(1)?.says("restarted without its keys");
+    edkv(&cluster, &["promote", "--force", "--timeout=60s"], "", 0)?;
+    assert_eq!(key_count(&cluster)?, count);
+    Ok(())
+}
