@@ -681,3 +681,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3593 [One report passed for a stall](3593-one-report-passed-for-a-stall.md)
 - 3594 [Three faults of the simulator](3594-three-faults-of-the-simulator.md)
 - 3596 [A link too narrow for a release](3596-a-link-too-narrow-for-a-release.md): open.
+- 3460 [A check was smaller than the message that blocked the link](3460-a-check-was-smaller-than-what-blocked-the-link.md): open.
+- 3640 [One large reply made a cluster unrestorable](3640-one-large-reply-made-a-cluster-unrestorable.md)
+- 3641 [A cut-over missed a recovered shard](3641-a-cutover-missed-a-recovered-shard.md)
+- 3642 [A standby showed keys that Redis never had](3642-a-standby-showed-keys-that-redis-never-had.md)
+- 3643 [An empty Redis emptied its standby](3643-an-empty-redis-emptied-its-standby.md)
