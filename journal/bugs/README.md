@@ -674,7 +674,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3625 [A pop by another name lost its job](3625-a-pop-by-another-name-lost-its-job.md)
 - 3626 [MONITOR showed a write with an id](3626-monitor-showed-a-write-with-an-id.md)
 - 3460 [A check was smaller than the message that blocked the link](3460-a-check-was-smaller-than-what-blocked-the-link.md)
-- 359- [An earlier recovery had the later placement](359-an-earlier-recovery-had-the-later-placement.md)
 - 3590 [A stall went unreported to the node's other shards](3590-a-stall-went-unreported.md)
 - 3591 [A leader on a narrow link took tail after tail](3591-a-narrow-leader-took-tail-after-tail.md)
 - 3592 [An idle leader without a lease stayed](3592-an-idle-leader-without-a-lease-stayed.md)
