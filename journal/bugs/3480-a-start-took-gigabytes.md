@@ -34,4 +34,5 @@ Editing in place whenever no undo is needed would also save the copying. It was 
 
 **The cost.** A follower frees small old versions on its own thread. Plain puts are not affected.
 
-**Not bounded by these rules:** a standby applies each relayed batch whole, so one batch of many large `COPY`s is kept until its end.
+**A standby** applies each relayed batch whole, so no slice ends it. A second tester took its nodes to 539 MiB of 256, with 3,000 changed copies of one hash during a cut of the link. Past 16 MiB, such a batch now frees each old value at once.
+The test is `a_batch_of_many_copies_leaves_no_more_garbage_than_a_slice_of_entries`.

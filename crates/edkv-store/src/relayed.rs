@@ -290,6 +290,27 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_of_many_copies_leaves_no_more_garbage_than_a_slice_of_entries() {
+        let (mut source, mut changes, value) = (Store::new(1), Vec::new(), "v".repeat(1000));
+        let fill = (0..2000).map(|field| format!("HSET k {field} {value}"));
+        for (index, line) in (1..).zip(fill.chain(std::iter::repeat_n("COPY k {k}2 REPLACE".to_owned(), 100))) {
+            let args = Vec::from_iter(line.split(' ').map(str::as_bytes));
+            let context = Context { index, ..CONTEXT };
+            source.execute(lookup(args[0]).unwrap(), &args, context, &mut Writer::default()).unwrap();
+            let effect = source.take_effect().unwrap().into_owned();
+            source.commit(index, &effect).unwrap();
+            changes.extend_from_slice(&effect);
+        }
+        let first = entry(1, None, Relayed::Chunk { snapshot: 7, number: 0 }, &put("a"));
+        let mut store = Store::new(2);
+        for (index, effect) in (1..).zip([role(Role::COPYING, 1), first, swap(None, (7, 1), 10)]) {
+            store.commit(index, &effect).unwrap();
+        }
+        let garbage = store.commit(4, &entry(1, Some(10), Relayed::Batch { through: moment(11) }, &changes)).unwrap();
+        assert!(store.len() == 3 && (1..10).contains(&garbage.large_values()), "{}", garbage.large_values());
+    }
+
+    #[test]
     fn an_entry_that_holds_a_setting_or_another_relayed_entry_is_refused() {
         for nested in [role(Role::Primary, 3), batch(1, 10, "b"), vec![0xff]] {
             assert!(validate(&entry(1, Some(10), Relayed::Batch { through: moment(11) }, &nested)).is_err());

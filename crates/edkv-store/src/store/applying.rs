@@ -119,6 +119,7 @@ impl Store {
             encoded,
             index: 0,
         }));
+        garbage.is_capped = true;
         work.pay_afterwards(|ample| _ = self.apply(&changes, ample, garbage));
         changes.iter().filter(|it| it.change.kind == Kind::Ceiling).for_each(|it| self.ceiling.load(it.change.body));
     }
