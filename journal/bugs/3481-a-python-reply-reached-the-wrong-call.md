@@ -11,7 +11,7 @@
 **The fix** is three rules.
 
 1. A wait reads nothing: it looks at the parser's buffer, and then polls the socket. An error while reading already ended the connection.
-2. redis-py also turns a handler's `TimeoutError` into its own while it reads, sends or dials, and the client then tried again and ignored the job's limit. One that comes before half of the socket's timeout is now raised as it was.
+2. redis-py also turns a handler's `TimeoutError` into its own while it reads, sends or dials, and the client then tried again and ignored the job's limit. One that comes before half of the socket's timeout is now raised as it was. So is one that strikes while the file of TLS authorities is read, which a second tester found.
 3. A sync takes only a receipt of the shard that it asked, or of a shard that its map lacked, which a split can have made.
 
 asyncio reads in a task of its own, and any error there ends the connection. A parser of our own would need no private field of redis-py, but would lose hiredis.

@@ -9,6 +9,8 @@
 **The fix.** The pool, the map, the router and the cluster's ids now share one reentrant lock, for which a fork waits. A handler that holds it starts no threads, since those would wait for it.
 A scope's state is not safe to enter twice, so a handler that interrupts a scope's own section and uses that scope gets `Rejected`. A scope that several threads use while one of them forks is not covered.
 
+A second tester found that gevent makes `threading.RLock` Python code, which a handler's error could leave locked for every client of the process. The shared lock is now the interpreter's own. CI has no gevent, so only that tester's script shows it.
+
 | Smaller bug | Cause | Fix |
 |---|---|---|
 | The asyncio feed never worked on a loop with eager tasks | A task began inside the feed's reentrant lock | The feed's tasks do not use the loop's factory |

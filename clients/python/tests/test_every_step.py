@@ -18,6 +18,7 @@ from test_interrupts import KEYS, TwoLeaders
 from test_sockets import PATIENCE, Cluster
 
 import edkv
+from edkv._secrets import edition_of, trusting_only
 
 TIMES: dict[str, Any] = {"timeout": PATIENCE, "reply_timeout": PATIENCE, "suspect_after": PATIENCE}
 
@@ -95,6 +96,11 @@ class TimeLimits(unittest.TestCase):
                 if not has_struck.is_set():
                     break
         self.assertGreater(step, 100)
+
+    def test_the_limit_is_not_taken_for_a_fault_of_the_authorities_file(self) -> None:
+        for reader, read in ("os.stat", edition_of), ("builtins.open", trusting_only):
+            with mock.patch(reader, side_effect=TimeoutError("the job's time is up")):
+                self.assertRaises(TimeoutError, read, "ca.pem")
 
 
 class Syncs(unittest.TestCase):

@@ -24,7 +24,8 @@ def edition_of(tls_ca: str | None) -> Edition:
     """Changes whenever the file does. `None` if there is no such file."""
     try:
         found = os.stat(tls_ca) if tls_ca else None
-    except OSError:
+    except OSError as error:
+        _pass_on_time_limit(error)
         return None
     return (found.st_ino, found.st_size, found.st_mtime_ns) if found else None
 
@@ -40,7 +41,14 @@ def trusting_only(tls_ca: str) -> ssl.SSLContext:
         text = _certificates(text)
         return _heeding_lists(text) if "-BEGIN X509 CRL-" in text else ssl.create_default_context(cadata=text)
     except (OSError, ValueError) as error:
+        _pass_on_time_limit(error)
         raise OSError(f"cannot use tls_ca={os.fspath(tls_ca)!r}: {error}") from None
+
+
+def _pass_on_time_limit(error: Exception) -> None:
+    """A `TimeoutError` with no number comes from a signal's handler, and not from the file."""
+    if isinstance(error, TimeoutError) and error.errno is None:
+        raise error
 
 
 def _heeding_lists(text: str) -> ssl.SSLContext:
