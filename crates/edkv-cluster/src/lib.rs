@@ -37,7 +37,7 @@ mod initial;
 mod key_patterns;
 mod key_prefixes;
 mod migration;
-mod namesakes;
+pub mod namesakes;
 mod order;
 mod placement;
 mod plan;

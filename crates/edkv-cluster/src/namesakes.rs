@@ -38,40 +38,38 @@ pub enum Issuer {
     Unlisted,
 }
 
-impl Placement {
-    /// Who may have given out `receipt`.
-    pub fn issuer_of(&self, receipt: Receipt) -> Issuer {
-        let Some(placed) = self.shards.get(receipt.shard as usize) else {
-            return if self.foundings.is_empty() { Issuer::Present } else { Issuer::Unlisted };
-        };
-        let is_doubtful = |Origin { history, split }| {
-            placed.history.id == Some(history)
-                && receipt.epoch < first_term_of_child(&split)
-                && self.is_refounded_between(history, split.order)
-        };
-        if placed.origin.is_some_and(is_doubtful) { Issuer::Namesake } else { Issuer::Present }
-    }
+/// Who may have given out `receipt`.
+pub fn issuer_of(placement: &Placement, receipt: Receipt) -> Issuer {
+    let Some(placed) = placement.shards.get(receipt.shard as usize) else {
+        return if placement.foundings.is_empty() { Issuer::Present } else { Issuer::Unlisted };
+    };
+    let is_doubtful = |Origin { history, split }| {
+        placed.history.id == Some(history)
+            && receipt.epoch < first_term_of_child(&split)
+            && is_refounded_between(placement, history, split.order)
+    };
+    if placed.origin.is_some_and(is_doubtful) { Issuer::Namesake } else { Issuer::Present }
+}
 
-    /// Whether a split of `parent`, by the order of this version, must wait for the upgrade to be finalized. Until then a
-    /// node of 0.1.0 may come to lead the child, and would confirm a namesake's receipts.
-    pub fn bars_split(&self, parent: u32, order: u64) -> bool {
-        self.cluster_version < Version::FOURTH
-            && self.group(parent).history.id.is_some_and(|history| self.is_refounded_between(history, order))
-    }
+/// Whether a split of `parent`, by the order of this version, must wait for the upgrade to be finalized. Until then a
+/// node of 0.1.0 may come to lead the child, and would confirm a namesake's receipts.
+pub fn bars_split(placement: &Placement, parent: u32, order: u64) -> bool {
+    placement.cluster_version < Version::FOURTH
+        && placement.group(parent).history.id.is_some_and(|history| is_refounded_between(placement, history, order))
+}
 
-    /// Whether a backup of so many `shards`, of which one had `history`, may be from after a split that has been forgotten.
-    pub fn may_have_forgotten_shards(&self, shards: u32, history: ClusterId) -> bool {
-        let Some(first) = self.foundings.first() else { return false };
-        let kept = self.shards.iter().filter(|it| it.origin.is_none_or(|origin| origin.split.order < first.version));
-        kept.count() < shards as usize && self.is_refounded_between(history, self.version + 1)
-    }
+/// Whether a backup of so many `shards`, of which one had `history`, may be from after a split that has been forgotten.
+pub fn may_have_forgotten_shards(placement: &Placement, shards: u32, history: ClusterId) -> bool {
+    let Some(first) = placement.foundings.first() else { return false };
+    let kept = placement.shards.iter().filter(|it| it.origin.is_none_or(|origin| origin.split.order < first.version));
+    kept.count() < shards as usize && is_refounded_between(placement, history, placement.version + 1)
+}
 
-    /// Whether there was a refounding between the start of `history` and the version `order`.
-    fn is_refounded_between(&self, history: ClusterId, order: u64) -> bool {
-        let ordered_in = self.ancestry().find(|&(_, last)| order <= last).map_or(self.cluster_id, |it| it.0);
-        self.foundings.iter().any(|founding| founding.version < order)
-            && self.ids.iter().skip_while(|&&id| id != ordered_in).all(|&id| id != history)
-    }
+/// Whether there was a refounding between the start of `history` and the version `order`.
+fn is_refounded_between(placement: &Placement, history: ClusterId, order: u64) -> bool {
+    let ordered_in = placement.ancestry().find(|&(_, last)| order <= last).map_or(placement.cluster_id, |it| it.0);
+    placement.foundings.iter().any(|founding| founding.version < order)
+        && placement.ids.iter().skip_while(|&&id| id != ordered_in).all(|&id| id != history)
 }
 
 #[cfg(test)]
@@ -105,7 +103,7 @@ mod tests {
     }
 
     fn issuer(placement: &Placement, shard: u32, epoch: u64) -> Issuer {
-        placement.issuer_of(Receipt { history: 0, shard, epoch, index: 9 })
+        issuer_of(placement, Receipt { history: 0, shard, epoch, index: 9 })
     }
 
     #[test]

@@ -54,7 +54,10 @@ impl Placement {
     pub fn lasting_hindrance_to_split(&self, shard: u32) -> Option<&'static str> {
         const BARRED: &str = "is older than a recovery of the meta group, so its split needs cluster version 4; run \
             `edkv upgrade finalize`";
-        self.settings.regions.hindrance_to_split().or(self.bars_split(shard, self.version + 1).then_some(BARRED))
+        self.settings
+            .regions
+            .hindrance_to_split()
+            .or(crate::namesakes::bars_split(self, shard, self.version + 1).then_some(BARRED))
     }
 
     pub(crate) fn order_split(&mut self, at: u16) -> Result<(), BadAdminOp> {

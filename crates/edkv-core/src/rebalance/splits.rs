@@ -66,7 +66,7 @@ fn order_of(placement: &Placement, parent: u32) -> Option<Order> {
     let (child, (first, last)) = (placement.slots.shard_count(), placement.slots.slots_of(parent).into_inner());
     let split = Split { parent, child, first, at: order.at, last, order: order.revision, epoch: 0, index: 0 };
     let is_firm = placement.group(parent).history.revision > order.revision;
-    Some(Order { split, is_firm, is_barred: placement.bars_split(parent, order.revision) })
+    Some(Order { split, is_firm, is_barred: edkv_cluster::namesakes::bars_split(placement, parent, order.revision) })
 }
 
 fn origin_of(shard: &Shard, split: Split) -> Option<Origin> {

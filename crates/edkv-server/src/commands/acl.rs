@@ -13,7 +13,7 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::Writer;
 use parking_lot::Mutex;
 
-use super::asker::{Asker, Basis, await_change};
+use super::asker::{Asker, await_change};
 use super::{Call, Command, Context};
 use crate::net::passwords::Logins;
 use crate::net::trust::Trust;
@@ -21,6 +21,7 @@ use crate::net::users::{Directory, Rights};
 use crate::observe::clients::Client;
 use crate::observe::denials::{self, Denied};
 use crate::peer;
+use crate::peer::Basis;
 use crate::state::LocalHost;
 
 const DEFAULT_LOG_ENTRIES: i64 = 10;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::{Call, Context};
 use crate::net::users::Directory;
 use crate::observe::clients::Client;
+use crate::peer::{Asking, Basis};
 
 /// A basis that is older than this is not renewed. The fault that held the change may hide that the client has left.
 const RENEWED_WITHIN: Duration = Duration::from_secs(1);
@@ -26,31 +27,21 @@ const PROBE_EVERY: Duration = Duration::from_millis(20);
 /// A question to a connection, which answers if its client has not hung up, and otherwise drops the question.
 pub(crate) type Probe = oneshot::Sender<()>;
 
-/// What a change is planned on.
-pub(crate) struct Basis {
-    pub(crate) directory: Arc<Directory>,
-    /// A version of the placement that has the users of `directory`.
-    pub(crate) version: u64,
-    taken_at: Instant,
-}
-
 #[derive(Clone)]
-pub(crate) struct Asker {
+pub(super) struct Asker {
     context: &'static Context,
     client: Arc<Client>,
     request: Arc<[Vec<u8>]>,
     probes: mpsc::Sender<Probe>,
 }
 
-impl Basis {
-    fn latest(context: &Context) -> Self {
-        let (placement, directory) = (context.host.cluster.placement(), context.security.logins.directory());
-        let version = match directory.stored.version {
-            users_version if users_version == placement.users.version => placement.version,
-            users_version => users_version.saturating_sub(1),
-        };
-        Self { directory, version, taken_at: Instant::now() }
-    }
+fn latest_basis(context: &Context) -> Basis {
+    let (placement, directory) = (context.host.cluster.placement(), context.security.logins.directory());
+    let version = match directory.stored.version {
+        users_version if users_version == placement.users.version => placement.version,
+        users_version => users_version.saturating_sub(1),
+    };
+    Basis { directory, version, taken_at: Instant::now() }
 }
 
 /// Suspends the command `args` until the task that `change` gives has ended.
@@ -66,7 +57,7 @@ where
         let (probes, receiver) = mpsc::channel(2);
         opened = Some(receiver);
         let asker = Asker { context, client, request: args.iter().map(|arg| arg.to_vec()).collect(), probes };
-        let basis = Basis::latest(context);
+        let basis = latest_basis(context);
         let (right, change) = (asker.check_right(&basis), change(asker.clone(), basis));
         context.main_thread.spawn(async move {
             _ = verdict.set(match right {
@@ -94,11 +85,10 @@ pub(super) fn lost_right() -> ErrorReply {
     ErrorReply::Other("NOPERM this user has lost the right to this command, which has changed nothing".into())
 }
 
-impl Asker {
-    /// The basis for another try of a change that was planned on the `overtaken` one.
-    pub(crate) async fn renew(&self, overtaken: &Basis) -> Result<Basis, ErrorReply> {
+impl Asking for Asker {
+    async fn renew(&self, overtaken: &Basis) -> Result<Basis, ErrorReply> {
         while overtaken.taken_at.elapsed() < RENEWED_WITHIN {
-            let basis = Basis::latest(self.context);
+            let basis = latest_basis(self.context);
             if basis.version > overtaken.version {
                 self.check_right(&basis)?;
                 if self.is_waiting().await {
@@ -113,14 +103,16 @@ impl Asker {
         Err(ErrorReply::Unknown(why.into()))
     }
 
-    /// Ends when the client has given the command up. One that only shuts down its side may still await a quick reply.
-    pub(crate) async fn departure(&self) {
+    /// A client that only shuts down its side may still await a quick reply.
+    async fn departure(&self) {
         sleep(BRIEF_HOLD).await;
         while self.is_waiting().await {
             sleep(PROBE_EVERY).await;
         }
     }
+}
 
+impl Asker {
     async fn is_waiting(&self) -> bool {
         let (probe, answer) = oneshot::channel();
         _ = self.probes.send(probe).await;

@@ -33,7 +33,6 @@ mod timing;
 
 pub(crate) use self::access::Login;
 pub(crate) use self::acl::follow_users;
-pub(crate) use self::asker::{Asker, Basis};
 pub(crate) use self::caller::Caller;
 pub(crate) use self::counting::{count_run, kind_of};
 pub(crate) use self::monitor::write_monitored;

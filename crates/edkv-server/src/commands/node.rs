@@ -90,7 +90,7 @@ impl Node for Context {
     }
 
     fn issuer_of(&self, receipt: edkv_wire::Receipt) -> edkv_cluster::Issuer {
-        self.host.cluster.placement().issuer_of(receipt)
+        edkv_cluster::namesakes::issuer_of(&self.host.cluster.placement(), receipt)
     }
 
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool {

@@ -56,5 +56,5 @@ pub(crate) use self::placement_query::{PlacementQuery, Replies, ask_for_leaders,
 pub(crate) use self::preamble::is_addressed_to;
 pub(crate) use self::push::{inform_hub, start_pushing};
 pub(crate) use self::receiver::{ReceivedBytes, receive_from};
-pub(crate) use self::users::{change_setting, change_users, has_no_node_users};
+pub(crate) use self::users::{Asking, Basis, change_setting, change_users, has_no_node_users};
 pub use self::watchdog::run_watchdog;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -22,7 +23,6 @@ use super::PlacementQuery;
 use super::backup_points::{read, write};
 use super::handshake::{USERS, dial_once};
 use crate::clock;
-use crate::commands::{Asker, Basis};
 use crate::net::users::Directory;
 use crate::state::LocalHost;
 
@@ -64,6 +64,22 @@ enum Answer {
     Submitted(Option<Result<u64, String>>),
 }
 
+/// What a change is planned on.
+pub(crate) struct Basis {
+    pub(crate) directory: Arc<Directory>,
+    /// A version of the placement that has the users of `directory`.
+    pub(crate) version: u64,
+    pub(crate) taken_at: Instant,
+}
+
+/// The client that has asked for a change.
+pub(crate) trait Asking {
+    /// The basis for another try of a change that was planned on the `overtaken` one.
+    async fn renew(&self, overtaken: &Basis) -> Result<Basis, ErrorReply>;
+    /// Ends when the client has given the command up.
+    async fn departure(&self);
+}
+
 /// How the try of a change on one [`Basis`] has ended.
 enum Attempt<T> {
     Stored(T),
@@ -75,7 +91,7 @@ enum Attempt<T> {
 /// is a *removal*, which may take a login or a right away, and succeeds only once every node enforces it.
 pub(crate) async fn change_users(
     host: LocalHost,
-    asker: &Asker,
+    asker: &impl Asking,
     basis: Basis,
     plan: impl Fn(&Directory) -> Result<(UsersChange, bool), BadRule>,
 ) -> Result<UsersChange, ErrorReply> {
@@ -114,7 +130,7 @@ pub(crate) async fn has_no_node_users(host: LocalHost) -> bool {
 /// Sets one of the cluster's settings, and gives every node a chance to take that up.
 pub(crate) async fn change_setting(
     host: LocalHost,
-    asker: &Asker,
+    asker: &impl Asking,
     basis: Basis,
     name: &str,
     value: String,
@@ -139,7 +155,7 @@ fn unknown(why: &str) -> ErrorReply {
 /// Makes an `attempt` on each basis that the asker is given, until one is not overtaken.
 async fn store<T, F: Future<Output = Attempt<T>>>(
     host: LocalHost,
-    asker: &Asker,
+    asker: &impl Asking,
     mut basis: Basis,
     attempt: impl Fn(&Basis, OrderName) -> Result<F, ErrorReply>,
 ) -> Result<T, ErrorReply> {

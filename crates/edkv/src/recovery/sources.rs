@@ -48,7 +48,8 @@ pub(super) fn assign(backup: &[Verified], placement: &Placement) -> Result<Files
             let why = "this is only part of another cluster's backup, whose shards may have had other slots";
             return refuse(why.into(), "Give the whole directory, and name the shards with --shards.");
         }
-        let may_be_forgotten = placement.may_have_forgotten_shards(label.shards, ClusterId(label.as_of.history));
+        let may_be_forgotten =
+            edkv_cluster::namesakes::may_have_forgotten_shards(placement, label.shards, ClusterId(label.as_of.history));
         if slots.is_none() && may_be_forgotten && backup.len() < label.shards as usize {
             let why = "this is only part of a backup that may be from after a split which a recovery has undone";
             return refuse(why.into(), "Give the whole directory, and name the shards with --shards.");

@@ -79,9 +79,11 @@ fn check_namesake(shard: &Shard, placement: &Placement, namesake: &Log, violatio
     let (history, born_in) = (own.history().map_or(0, |it| it.0), namesake.born_in);
     for epoch in namesake.invariants.durable().epochs().iter().filter(|it| it.term.0 > born_in).filter(is_shared) {
         let receipt = Receipt { history, shard: number, epoch: epoch.term.0, index: epoch.first.0 };
-        violations.require(placement.issuer_of(receipt) == Issuer::Namesake, Rule::Durable, || {
-            format!("two logs of group {number} and history {history:x} answer for epoch {}", epoch.term)
-        });
+        violations.require(
+            edkv_cluster::namesakes::issuer_of(placement, receipt) == Issuer::Namesake,
+            Rule::Durable,
+            || format!("two logs of group {number} and history {history:x} answer for epoch {}", epoch.term),
+        );
     }
 }
 

@@ -224,7 +224,7 @@ impl edkv_session::Node for Node {
     }
 
     fn issuer_of(&self, receipt: edkv_wire::Receipt) -> edkv_cluster::Issuer {
-        self.placement().issuer_of(receipt)
+        edkv_cluster::namesakes::issuer_of(&self.placement(), receipt)
     }
 
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool {

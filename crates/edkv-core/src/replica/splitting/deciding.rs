@@ -22,7 +22,7 @@ pub struct Order {
     /// So the order is never declined, and does without the members that are not ready.
     pub is_firm: bool,
     /// Whether the order must be declined. A meta group of 0.1.0 gives orders that [this build would
-    /// not](edkv_cluster::Placement::bars_split).
+    /// not](edkv_cluster::namesakes::bars_split).
     pub is_barred: bool,
 }
 
