@@ -3,11 +3,14 @@
 use std::io;
 
 use edkv_secure::Stream;
+use edkv_session::BRIEF_HOLD;
 use edkv_wire::OPERATOR_GREETING;
 use edkv_wire::resp::{Limits, RequestParser, Writer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
+use super::runner::has_hung_up;
 use crate::commands::Login;
 use crate::net::buffer::ReadBuffer;
 use crate::net::security::Security;
@@ -37,16 +40,16 @@ pub(crate) async fn authenticate(
 
     let (mut parser, mut requests) = (RequestParser::new(LIMITS), 0);
     while requests < MAX_REQUESTS && !login.has_failed {
-        let mut refusal = Writer::default();
+        let (mut refusal, since) = (Writer::default(), Instant::now());
         match parser.parse(input.unread()) {
             Ok(Some(request)) => {
                 let args = Vec::from_iter(request.args.iter());
                 let turn = login.await_turn(security, &args).await;
                 if turn.is_ok() && login.await_trust(security, &args).await {
-                    return Ok((stream, false));
+                    return Ok((still_wanted(stream, since)?, false));
                 }
                 match turn.and_then(|()| login.attempt(security, &args)) {
-                    Ok(()) => return Ok((stream, login.is_operator())),
+                    Ok(()) => return Ok((still_wanted(stream, since)?, login.is_operator())),
                     Err(error) if !request.args.is_empty() => refusal.error(error),
                     Err(_) => {}
                 }
@@ -57,7 +60,7 @@ pub(crate) async fn authenticate(
                 0 => break,
                 _ => continue,
             },
-            Err(_) if login.await_trust(security, &[]).await => return Ok((stream, false)),
+            Err(_) if login.await_trust(security, &[]).await => return Ok((still_wanted(stream, since)?, false)),
             Err(error) => {
                 match login.attempt(security, &[]) {
                     Err(doubt) if login.has_failed => refusal.error(doubt),
@@ -73,6 +76,14 @@ pub(crate) async fn authenticate(
     stream.shutdown().await?;
     tokio::io::copy(&mut (&mut stream).take(LIMITS.request_bytes as u64), &mut tokio::io::sink()).await?;
     Err(io::ErrorKind::PermissionDenied.into())
+}
+
+/// Fails if the client has given up a request that was held `since` then. The commands behind it must not run late.
+fn still_wanted(stream: Stream, since: Instant) -> io::Result<Stream> {
+    if since.elapsed() >= BRIEF_HOLD && has_hung_up(stream.socket())? {
+        return Err(io::ErrorKind::ConnectionAborted.into());
+    }
+    Ok(stream)
 }
 
 /// Whether the connection has begun with [`OPERATOR_GREETING`], alone or after one other request. Consumes no input.

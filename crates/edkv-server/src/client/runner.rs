@@ -169,7 +169,7 @@ impl Runner {
 }
 
 /// Whether the client has closed its side, however much of its input is still unread.
-fn has_hung_up(socket: &TcpStream) -> io::Result<bool> {
+pub(super) fn has_hung_up(socket: &TcpStream) -> io::Result<bool> {
     let mut socket = [PollFd::new(socket, PollFlags::RDHUP)];
     Ok(rustix::io::retry_on_intr(|| rustix::event::poll(&mut socket, Some(&Timespec::default())))? > 0)
 }

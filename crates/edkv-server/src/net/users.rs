@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use edkv_acl::{ADMIN, BadRule, Catalog, DEFAULT, Entry, PasswordHash, User, Users, check_name};
+use edkv_acl::{ADMIN, AnyCommand, BadRule, Catalog, DEFAULT, Entry, PasswordHash, User, Users, check_name};
 use edkv_session::Grant;
 use edkv_wire::Version;
 
@@ -168,15 +168,16 @@ impl Directory {
     /// applied, since a command that is sent again must wait for the same nodes. A new user has nothing to lose,
     /// unless it replaces a deleted one that some node still has. `off` is taken to be meant for such a one.
     pub(crate) fn is_removal(&self, name: &str, rules: &[Vec<u8>], cluster_version: Version) -> bool {
-        let is_new = self.stored.get(name).is_none() && ![DEFAULT, ADMIN].contains(&name);
-        if is_new && self.may_have_deleted(name, cluster_version) {
+        let (user, is_built_in) = (self.user(name), [DEFAULT, ADMIN].contains(&name));
+        let is_new = self.stored.get(name).is_none() && !is_built_in;
+        let is_made_by_rules = !is_built_in && User::default().with(rules, &AnyCommand).is_ok_and(|it| it == *user);
+        if (is_new || is_made_by_rules) && self.may_have_deleted(name, cluster_version) {
             return true;
         }
         let has = |word: &str| rules.iter().any(|rule| rule.eq_ignore_ascii_case(word.as_bytes()));
         if is_new && !has("off") {
             return false;
         }
-        let user = self.user(name);
         let is_open = user.is_open || has("nopass");
         // A first password ends `nopass`. One that the user has already may have done so.
         let may_be_first = |hash| is_open || user.passwords.first() == Some(&hash);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use edkv_lab::{Cluster, Connection, Node, Options};
 
-use super::{change, expect, log_in, say, shown};
+use super::{change, expect, log_in, say, shown, with_eve};
 use crate::support::{led_by_a0, start, wait_until};
 
 /// Starts a cluster with the user `eve`, who may do everything. Then cuts `c0` off, and sends it her `command`.
@@ -25,7 +25,7 @@ fn with_held(command: &str) -> Result<(Cluster, Connection)> {
 }
 
 /// Waits until `node` has a client that waits for a change, or has none.
-fn await_changes(node: &Node, are_wanted: bool) -> Result<()> {
+pub(super) fn await_changes(node: &Node, are_wanted: bool) -> Result<()> {
     wait_until(
         "the waiting clients",
         || Ok(say(&mut node.connect()?, "CLIENT LIST")?.contains("flags=b") == are_wanted),
@@ -119,6 +119,30 @@ fn a_pipeline_whose_client_has_hung_up_does_not_undo_a_later_removal() -> Result
     change(&mut admin, "DELUSER app")?;
     await_changes(cluster.node("c0"), false)?;
     assert_eq!(cluster.node("a0").placement()?.users.get("app"), None);
+    Ok(())
+}
+
+/// If `default` has a password, a login waits before the connection has a session.
+#[test]
+fn a_grant_behind_a_held_login_whose_client_has_left_does_not_undo_a_later_removal() -> Result<()> {
+    for default in ["nopass", ">secret"] {
+        let (cluster, mut admin, _) = with_eve("+@all")?;
+        let node = cluster.node("a0");
+        change(&mut admin, &format!("SETUSER default {default}"))?;
+        // Twenty guesses are free, and each further one holds the next login for a tenth of a second.
+        (0..20).try_for_each(|guess| say(&mut node.connect()?, &format!("AUTH eve {guess}")).map(drop))?;
+        let send = |request: &str| node.connect().and_then(|mut it| it.send_raw(request.as_bytes()).map(|()| it));
+        let _guessers = (20..40).map(|guess| send(&format!("AUTH eve {guess}\r\n"))).collect::<Result<Vec<_>>>()?;
+        thread::sleep(Duration::from_millis(100));
+        let eve = send("AUTH eve pw\r\nACL SETUSER app on >pw +@all\r\n")?;
+        // A node goes on with the commands of a client that hangs up sooner.
+        thread::sleep(Duration::from_millis(200));
+        eve.hang_up()?;
+        change(&mut admin, "DELUSER app")?;
+        log_in(node, "eve")?;
+        wait_until("the end of any change", || Ok(!say(&mut admin, "CLIENT LIST")?.contains("flags=b")))?;
+        assert_eq!(say(&mut admin, "ACL GETUSER app")?, "nil", "default has {default}");
+    }
     Ok(())
 }
 

@@ -50,6 +50,23 @@ fn no_removal_succeeds_while_a_node_that_is_cut_off_lets_the_user_in() -> Result
 }
 
 #[test]
+fn creating_a_deleted_user_waits_for_every_node_also_when_it_is_sent_again() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let mut admin = cluster.node("a0").connect()?;
+    ["SETUSER eve on nopass +@all", "DELUSER eve"].iter().try_for_each(|it| change(&mut admin, it))?;
+    cluster.change_network(|network| network.isolate(&["c0"]));
+    // A first password would be a removal in its own right.
+    (0..2).try_for_each(|_| {
+        wait_until("a reply that names c0", || {
+            let reply = say(&mut admin, "ACL SETUSER eve on nopass +@read ~own")?;
+            assert!(reply.starts_with("UNKNOWN"), "{reply}");
+            Ok(reply.contains("still hold on c0;"))
+        })
+    })?;
+    change(&mut admin, "SETUSER eve +set")
+}
+
+#[test]
 fn a_node_that_has_not_heard_of_a_user_does_not_take_its_removal_for_a_new_user() -> Result<()> {
     let cluster = start(Options { shards: 1, replicas: 5, ..led_by_a0() })?;
     let (a0, d0, e0) = (cluster.node("a0"), cluster.node("d0"), cluster.node("e0"));
