@@ -475,6 +475,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3543 [A new user hid a deleted one](3543-a-new-user-hid-a-deleted-one.md)
 - 3544 [Tracking outlived its right](3544-tracking-outlived-its-right.md)
 - 3545 [The slow log showed a lost durable write](3545-the-slow-log-showed-a-lost-durable-write.md)
+- 3546 [A repeated creation said OK](3546-a-repeated-creation-said-ok.md)
+- 3547 [A grant outlived its held login](3547-a-grant-outlived-its-held-login.md)
 
 ## Lost puts, disk, memory and the rest
 
