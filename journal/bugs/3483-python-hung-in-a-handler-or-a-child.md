@@ -9,7 +9,7 @@
 **The fix.** The pool, the map, the router and the cluster's ids now share one reentrant lock, for which a fork waits. A handler that holds it starts no threads, since those would wait for it.
 A scope's state is not safe to enter twice, so a handler that interrupts a scope's own section and uses that scope gets `Rejected`. A scope that several threads use while one of them forks is not covered.
 
-A second tester found that gevent makes `threading.RLock` Python code, which a handler's error could leave locked for every client of the process. The shared lock is now the interpreter's own. CI has no gevent, so only that tester's script shows it.
+A second tester found that gevent makes `threading.RLock` Python code, which a handler's error could leave locked for every client of the process. The shared lock is now the interpreter's own. CI has no gevent, so no test shows it. That tester's script no longer hung in four runs, but each ended in a stray `gevent.Timeout`, from a timer that the error had interrupted inside gevent. The client's page says so.
 
 | Smaller bug | Cause | Fix |
 |---|---|---|
