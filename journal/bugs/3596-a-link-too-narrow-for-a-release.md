@@ -16,4 +16,4 @@ With five replicas, a second such node keeps the others waiting too, by requests
 | A connection drops a queued message when a newer one of its kind follows | Not built, and the one to try. It needs the same in the server's connections, where the kernel holds the queue |
 
 **The test** is `a_leader_whose_link_cannot_carry_its_release_is_replaced_within_fifteen_leases`, which is expected to fail.
-The simulator reports an outage with several shards on such a link as `choked-outage`. The test of drawn seeds passes over a seed that breaks only that rule, and every other test and sweep still fails for it.
+The simulator reports an outage with several shards on such a link as `choked-outage`, if it ends within 55 leases. A second reader asked for that bound, and notes that only five of these failures were traced. The test of drawn seeds passes over a seed that breaks only that rule, and every other test and sweep still fails for it.

@@ -10,6 +10,8 @@
 
 **Fix.** If the library times whole pipelines, the budget has a cutoff, a sixteenth after its end, which no wait passes. That alone passed its test, but the script still counted twice in one run of three. So a piece that continues such a pipeline now keeps its clock. Other libraries wait anew after each reply, so their pipelines go on.
 
+A second tester then found that a transaction which took 1.6 s to send could never commit, since each try spent its budget on its own upload. So a piece keeps the clock only if the socket has not been empty since the last. The test is `the_time_that_a_client_takes_to_send_a_transaction_is_not_of_its_budget`.
+
 **Cost.** Such a pipeline of go-redis now ends in `ERR CLUSTERDOWN` after 2.55 s, even if the program has set a longer timeout, and its writes are sent back after 3 s. `ED.HOLD` lengthens the budget.
 
 **Tests.** `the_brief_waits_of_a_pipeline_do_not_add_up_to_its_timeout` and `the_pieces_of_a_pipeline_share_its_budget`.

@@ -34,6 +34,8 @@ pub(super) struct Runner {
     /// Requests piled up in the kernel while a command was held, and have not all been read. If that command was refused,
     /// they must be too.
     has_backlog: bool,
+    /// The last read found the socket empty.
+    found_nothing: bool,
     /// The last run left no whole request, and nothing has been read since.
     is_hungry: bool,
     pub(super) resets: ResetWatch,
@@ -59,6 +61,7 @@ impl Runner {
             past_sign,
             at_end,
             has_backlog,
+            found_nothing: false,
             is_hungry,
             resets: ResetWatch::new(clock::boot_time()),
         }
@@ -80,9 +83,14 @@ impl Runner {
 
     /// Call after each read, with its `count` of bytes. The last input may have ended `is_within_request`.
     pub(super) fn note_read(&mut self, count: Poll<usize>, is_within_request: bool) {
+        let was_empty = std::mem::replace(&mut self.found_nothing, count.is_pending());
         let Poll::Ready(count) = count else { return self.has_backlog = false };
         (self.at_end, self.is_hungry) = (count == 0, false);
-        self.session.begin_batch(is_within_request || self.has_backlog);
+        let continues = is_within_request || self.has_backlog;
+        self.session.begin_batch(continues);
+        if continues && !was_empty {
+            self.session.note_backlog();
+        }
     }
 
     /// Whether the next command has waited for so long, here or in the kernel, that its client may have given it up.

@@ -1,7 +1,7 @@
 //! Whatever a pipeline waits for, it is answered before its library would send it again.
 
 use edkv_session::{Node, Permissions, Session};
-use edkv_wire::resp::Writer;
+use edkv_wire::resp::{Reply, Writer};
 
 use crate::Scene;
 use crate::late_jobs::{TIMED, milliseconds};
@@ -41,6 +41,16 @@ fn the_pieces_of_a_pipeline_share_its_budget() {
         let seen = (scene.outcome.contains("CLUSTERDOWN"), first + milliseconds(&scene) < 3000);
         assert_eq!(seen, (continues, continues), "after {first} ms: {}", scene.outcome);
     }
+}
+
+#[test]
+fn the_time_that_a_client_takes_to_send_a_transaction_is_not_of_its_budget() {
+    let mut scene = scene_of("go-redis");
+    ["durable", "MULTI; SET b 1"].into_iter().for_each(|step| scene.take(step));
+    scene.trickles = true;
+    (0..2000 / crate::TICK_MS).for_each(|_| scene.node.run_round(crate::TICK_MS));
+    scene.take("SET b 2; EXEC");
+    assert!(matches!(scene.last_reply, Some(Reply::Array(_))), "{}", scene.outcome);
 }
 
 #[test]

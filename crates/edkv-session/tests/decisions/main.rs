@@ -57,6 +57,8 @@ struct Scene {
     beside: Option<&'static str>,
     /// The next pipeline is the rest of the last.
     continues: bool,
+    /// Each pipeline is the rest of the last, and the node has had to wait for it.
+    trickles: bool,
     outcome: String,
     last_reply: Option<Reply>,
 }
@@ -72,6 +74,7 @@ impl Scene {
             meanwhile: None,
             beside: None,
             continues: false,
+            trickles: false,
             outcome: String::new(),
             last_reply: None,
         }
@@ -122,7 +125,10 @@ impl Scene {
         let (began, mut input, mut replies) = (self.node.now().time, Vec::new(), Vec::new());
         pipeline.split("; ").for_each(|request| encode_request(&mut input, &Vec::from_iter(request.split(' '))));
         (0..std::mem::take(&mut self.pause) / TICK_MS).for_each(|_| self.node.run_round(TICK_MS));
-        self.session.begin_batch(std::mem::take(&mut self.continues));
+        self.session.begin_batch(self.continues || self.trickles);
+        if std::mem::take(&mut self.continues) {
+            self.session.note_backlog();
+        }
         self.session.note_arrival(began);
         let patience = PATIENCE + Duration::from_millis(self.meanwhile.map_or(0, |it| it.0));
         while self.node.now().time - began < patience {

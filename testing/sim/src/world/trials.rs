@@ -21,6 +21,8 @@ use crate::rng::RngExt;
 
 /// With a healthy majority, a write must become durable within this many leases: 3 s by default.
 const LONGEST_OUTAGE: u32 = 15;
+/// Followers wait forty leases for a leader whose bytes arrive, and then elect another. A longer outage has some other cause.
+const LONGEST_CHOKED_OUTAGE: u32 = 40 + LONGEST_OUTAGE;
 /// The bound on unflushed data for each shard, in windows. It covers what a leader accepted before its disk fell
 /// behind, what later leaders sent, and a snapshot.
 const MOST_UNFLUSHED_WINDOWS: u64 = 4;
@@ -255,7 +257,8 @@ impl<H: Host> World<H> {
         let outage = self.longest_outage(shard, until, narrow);
         let least = self.link_for_messages(LEAST_MESSAGES_A_LEASE, hardware).bytes.amount_in(lease);
         let is_choked = matches!(defect, Defect::NarrowLink(link) if link.bytes.amount_in(lease) < least);
-        let rule = if is_choked && self.scenario.shards > 1 { Rule::ChokedOutage } else { Rule::Outage };
+        let is_known = is_choked && self.scenario.shards > 1 && outage <= lease * LONGEST_CHOKED_OUTAGE;
+        let rule = if is_known { Rule::ChokedOutage } else { Rule::Outage };
         self.violations.require(outage <= lease * LONGEST_OUTAGE, rule, || {
             format!("with {defect:?} at {sick:?}, shard {shard} made no write durable for {outage:.1?}; the lease is {lease:?}")
         });
