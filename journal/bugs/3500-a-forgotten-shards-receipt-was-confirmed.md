@@ -22,8 +22,11 @@ Before cluster version 4 such a split is refused, since a leader of 0.1.0 would 
 
 These were reasoned, and only the last was built. The other names that a forgotten shard gave out need no rule. A feed's name, a scan's cursor and an `ED.ONCE` id all go by a key, and so reach the recovered parent, whose history is new.
 
+**A second road.** A new tester had a paused node rejoin without a restart. It still gossiped the forgotten shard's leader, and the new shard stepped up into that epoch, and confirmed the erased put.
+A node that changes its cluster now forgets the leader of every child, and hears of it anew. The test is `a_node_that_changes_its_cluster_keeps_no_leader_of_a_shard_that_a_split_has_made`.
+
 **The tests** are `a_new_shard_confirms_no_receipt_of_the_forgotten_shard_whose_number_it_has`, which fails without the fix, and those in `namesakes.rs`.
-The simulator took a number and a history for one log, which two namesakes still share. It now tells them apart by their births, and checks that the listed one answers for no epoch of the other.
+The simulator took a number and a history for one log, which two namesakes still share. It now tells them apart by their births, and checks that the listed one answers for no epoch of the other. A second reader found that looser, so it also requires that two clusters made them.
 Its seed is kept as `a_child_with_a_forgotten_shards_number_answers_for_none_of_its_epochs`.
 
 **The cost.** Such a child's receipts are about 13 bytes longer. If 0.1.0 has already made such a child, its receipts cannot be told from a namesake's, so an upgraded leader refuses them all.

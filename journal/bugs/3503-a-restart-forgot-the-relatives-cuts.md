@@ -15,4 +15,7 @@ They were then too high, which gives a needless `LOST`, or could hide as many re
 **The tests** are `a_sync_reports_no_old_loss_of_a_relative_after_a_clean_restart`, which was expected to fail, and `counts_outlast_a_restart_and_not_a_refounding`.
 The first now waits until each of the parent's replicas has heard of the relative's failover. A node that stops before it has heard is the older known issue, of a relative that has just failed over.
 
+A second reader notes that the first test therefore no longer shows that followers hear of a cut by themselves. The earlier steps passed six runs of six on real nodes.
+That reader also found a sibling, which is open and has no test: a child's first receipts count its parent's old cuts as 0, if the split is the family's first.
+
 **The cost.** One small write after each cut of a relative.

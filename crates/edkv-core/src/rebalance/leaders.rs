@@ -135,8 +135,10 @@ impl Leaders {
     /// Forgets what holds only in the cluster that the node has left for that of `placement`.
     pub(crate) fn forget_other_cluster(&self, placement: &Placement) {
         let is_replaced = |it: &LeaderInfo| placement.group(it.shard).history.id.is_some_and(|id| id != it.history);
+        // The other cluster may have given a child's number and history to another shard, whose epochs this one must not enter.
+        let is_child = |group| placement.group(group).origin.is_some();
         let leader_infos = &mut self.table.write().leader_infos;
-        leader_infos.retain(|&group, (it, _)| placement.has_group(group) && !is_replaced(it));
+        leader_infos.retain(|&group, (it, _)| placement.has_group(group) && !is_replaced(it) && !is_child(group));
         leader_infos.values_mut().for_each(|(it, _)| (it.move_report, it.split_report) = (None, None));
         (self.on_change)();
     }
@@ -160,6 +162,23 @@ impl Leaders {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_changes_its_cluster_keeps_no_leader_of_a_shard_that_a_split_has_made() {
+        let node = "[[node]]\nid = 'a0'\nzone = 'a'\nclient = 'a0:1'\npeer = 'a0:2'";
+        let mut placement =
+            Placement::initial(&format!("name = 't'\nshards = 2\nreplicas = 1\n{node}").parse().unwrap());
+        let (table, history) = (Leaders::default(), placement.first_id());
+        let split =
+            edkv_wire::Split { parent: 0, child: 1, first: 0, at: 8192, last: 16383, order: 2, epoch: 1, index: 1 };
+        placement.shards[1].origin = Some(edkv_cluster::Origin { history, split });
+        for shard in [0, 1] {
+            let (epoch, leader) = (Term(11), NodeId(0));
+            table.learn(LeaderInfo { shard, epoch, leader, history, move_report: None, split_report: None });
+        }
+        table.forget_other_cluster(&placement);
+        assert_eq!([0, 1].map(|shard| table.of(shard).is_some()), [true, false]);
+    }
 
     #[test]
     fn nodes_agree_on_one_of_two_leaders_of_an_epoch_whichever_they_heard_of_first() {

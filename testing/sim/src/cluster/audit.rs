@@ -66,6 +66,8 @@ struct Log {
     invariants: Invariants,
     /// The last epoch that the log has inherited from a parent, or 0.
     born_in: u64,
+    /// The cluster in which the log was first seen. One cluster gives no number twice.
+    seen_in: Option<ClusterId>,
 }
 
 /// Checks that `shard`, if `placement` lists it, can confirm no receipt that another log of its number and history has given.
@@ -365,7 +367,11 @@ impl Cluster {
                     let log = logs.entry(name).or_default();
                     log.born_in = birth.map_or(0, |it| it.epoch);
                     log.invariants.on_committed(shard.replica(), &mut self.violations);
+                    let seen_in = *log.seen_in.get_or_insert_with(|| node.placement().cluster_id);
                     for (_, namesake) in logs.iter().filter(|&(other, _)| other.0 == name.0 && *other != name) {
+                        self.violations.require(namesake.seen_in != Some(seen_in), Rule::Durable, || {
+                            format!("one cluster has given the number {group} to two shards")
+                        });
                         check_namesake(shard, &node.placement(), namesake, &mut self.violations);
                     }
                 }
