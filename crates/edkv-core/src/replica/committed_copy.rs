@@ -19,7 +19,9 @@ pub(super) struct CommittedCopy {
 
 impl CommittedCopy {
     /// An empty copy of `source`, which has committed up to `index`.
-    pub(super) fn new(source: &Store, index: Index) -> Self {
+    pub(super) fn new(source: &mut Store, index: Index) -> Self {
+        // Otherwise each copy would begin with the same random member.
+        source.vary_choices(index.0);
         Self { index, keys: Vec::new(), store: source.empty_twin() }
     }
 

@@ -134,6 +134,7 @@ impl Shard {
             disk_limits: Default::default(),
             rng,
         };
+        shard.store.vary_choices(shard.instance);
         shard.output.log.extend(is_orphan.then_some(LogEntry::Forget));
         shard.follow_birth();
         shard.update_store(Work::UNLIMITED);
@@ -243,6 +244,7 @@ impl Shard {
         self.output.garbage.push(Box::new(replace(&mut self.store, store)));
         (self.hash_seed, self.orphans, self.fence) = (hash_seed, Default::default(), Default::default());
         (self.instance, self.life) = (self.rng.u64(..), LifeCycle::anew(mandate));
+        self.store.vary_choices(self.instance);
         (self.last_write, self.uncommitted_on_disk, self.is_undoing, self.fenced_for) = Default::default();
         (self.acks, self.outgoing, self.intake) = Default::default();
         self.receiving.forget_offer();

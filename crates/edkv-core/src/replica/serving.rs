@@ -683,7 +683,7 @@ impl Shard {
         }
         let (earliest_ms, mut work) = (self.time_of_committed(now), Work::LIGHT);
         self.committed_copy.take_if(|copy| copy.index() != index || copy.is_full());
-        let copy = self.committed_copy.get_or_insert_with(|| CommittedCopy::new(&self.store, index).into());
+        let copy = self.committed_copy.get_or_insert_with(|| CommittedCopy::new(&mut self.store, index).into());
         let is_copied = program.all_keys(|key| copy.add(&self.store, key, &mut work));
         is_copied.then(|| (copy.store(), WallTime { earliest_ms, ..time }))
     }

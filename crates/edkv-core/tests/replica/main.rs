@@ -5,6 +5,7 @@ mod backups;
 mod boot_clocks;
 mod budget;
 mod catching_up;
+mod chance;
 mod checkpoints;
 mod clock_jumps;
 mod clocks;

@@ -188,11 +188,18 @@ impl Store {
         self.keyspace.oldest_speculation().is_some_and(|oldest| self.keyspace.last_write(key) >= oldest)
     }
 
-    /// An empty store that scans in the same order as this one.
+    /// An empty store that scans in the same order as this one. Its random choices follow from this store's.
     pub fn empty_twin(&self) -> Self {
         let mut twin = Self::new(self.keyspace.table.hasher().seed);
         twin.name_order(self.keyspace.order_name);
+        twin.vary_choices(self.scratch.random.get_seed());
         twin
+    }
+
+    /// Mixes `entropy` into the random choices of commands. Stores that have one seed would otherwise all choose alike.
+    pub fn vary_choices(&mut self, entropy: u64) {
+        let state = [self.scratch.random.get_seed(), entropy].map(u64::to_le_bytes);
+        self.scratch.random.seed(self.keyspace.table.hasher().hash(state.as_flattened()));
     }
 
     /// Gives a [twin](Self::empty_twin) the committed value of `key`. A collection shares its unchanged elements. Returns false,
@@ -521,7 +528,7 @@ impl Store {
 
     /// A key, chosen at random but not evenly. As in [`Self::scan`], it may have expired.
     pub fn random_key(&mut self) -> Option<&[u8]> {
-        self.keyspace.table.any(self.scratch.random()).map(Record::key)
+        self.keyspace.table.any(&mut self.scratch.random).map(Record::key)
     }
 
     /// Whether any key or user is durable, and so might [use the reserve](Transaction::open_reserve).

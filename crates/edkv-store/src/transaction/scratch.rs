@@ -12,7 +12,7 @@ pub(super) const KEPT_EFFECT_BYTES: usize = 4 << 10;
 pub(crate) struct Scratch {
     pub(super) effect: Vec<u8>,
     pub(crate) events: EventLog,
-    pub(super) random: fastrand::Rng,
+    pub(crate) random: fastrand::Rng,
     /// See [`Transaction::distinct_time_us`](super::Transaction::distinct_time_us).
     pub(super) last_time_us: u64,
     /// The last entry of this leader that may change what the feed keeps.
@@ -31,10 +31,6 @@ impl Scratch {
             last_setting: 0,
             unlogged_copies: 0,
         }
-    }
-
-    pub(crate) fn random(&mut self) -> &mut fastrand::Rng {
-        &mut self.random
     }
 
     #[inline(always)]
