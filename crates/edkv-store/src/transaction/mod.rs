@@ -61,6 +61,8 @@ pub struct Transaction<'a> {
     /// What a heavy command has for matching its keys against the rule, so that no rule makes a command too large.
     work_for_rule: Option<Work>,
     has_met_expiry: bool,
+    /// How many members the transaction has stored whose deadlines had passed already.
+    pub(crate) late_members: usize,
     /// The deadlines that are [in doubt](doubt). Never ends before the transaction's time.
     doubtful: std::ops::Range<u64>,
     doubts_lifetimes: bool,
@@ -125,6 +127,7 @@ impl<'a> Transaction<'a> {
             hidden_until: 0,
             work_for_rule: Some(Work::LIMIT),
             has_met_expiry: false,
+            late_members: 0,
             doubtful: context.now_ms..context.now_ms,
             doubts_lifetimes: false,
             doubts_absolute_deadlines: false,

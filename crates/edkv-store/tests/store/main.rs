@@ -4,6 +4,7 @@ mod against_valkey;
 mod basic_types;
 mod bitmaps;
 mod collections;
+mod expired_members;
 mod feed;
 mod field_expiry;
 mod grammar;

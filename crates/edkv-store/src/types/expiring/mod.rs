@@ -9,7 +9,7 @@
 //! | The elements that a search or scan meets | [`remove_met`] | The expired elements that were met |
 //! | Ranks, counts, or every element | [`Expiring::without_expired`] | Every expired element |
 //!
-//! A command that finds over [`MAX_EXPIRED`] waits for the leader's background expiry. A collection in which every element
+//! A command that finds over [`most_expired`] waits for the leader's background expiry. A collection in which every element
 //! has expired is an expired key, and one change deletes it.
 
 mod index;
@@ -23,7 +23,13 @@ use crate::transaction::{Abort, MustWait, Transaction};
 use crate::varint;
 
 /// The most expired elements that one command removes, besides those that it names.
-pub(super) const MAX_EXPIRED: usize = 256;
+const MAX_EXPIRED: usize = 256;
+
+/// The most expired elements that the next command of `transaction` removes. A wait undoes the transaction, so the
+/// background expiry would never find the members that the transaction itself has stored.
+pub(super) fn most_expired(transaction: &Transaction) -> usize {
+    MAX_EXPIRED + transaction.late_members
+}
 
 /// A collection that a command has looked up, and whose elements may have expired.
 pub(super) trait Expiring<'k>: Sized {
@@ -62,11 +68,11 @@ pub(super) trait Expiring<'k>: Sized {
         if !transaction.may_have_expired_keys() {
             return Ok(self);
         }
-        let expired = self.expired(transaction.shown_from_ms(), MAX_EXPIRED + 1);
+        let expired = self.expired(transaction.shown_from_ms(), most_expired(transaction) + 1);
         if expired.is_empty() {
             return Ok(self);
         }
-        check_count(expired.len())?;
+        check_count(transaction, expired.len())?;
         let body = removal_of(expired);
         drop(self);
         remove(transaction, key, &body)?;
@@ -80,7 +86,7 @@ pub(super) fn remove_met<'n>(
     key: &[u8],
     names: impl ExactSizeIterator<Item = &'n [u8]>,
 ) -> Result {
-    check_count(names.len())?;
+    check_count(transaction, names.len())?;
     remove(transaction, key, &removal_of(names))
 }
 
@@ -90,8 +96,8 @@ pub(super) fn encode_removal(name: &[u8], body: &mut Vec<u8>) {
     varint::put_option(None, body, varint::put);
 }
 
-fn check_count(expired: usize) -> Result {
-    if expired > MAX_EXPIRED { Err(Abort::Wait(MustWait::Expiry).into()) } else { Ok(()) }
+fn check_count(transaction: &Transaction, expired: usize) -> Result {
+    if expired > most_expired(transaction) { Err(Abort::Wait(MustWait::Expiry).into()) } else { Ok(()) }
 }
 
 fn removal_of<'n>(names: impl IntoIterator<Item = &'n [u8]>) -> Vec<u8> {

@@ -53,11 +53,12 @@ fn write_progress(out: &mut Writer, history: History, group: Group) {
 fn consumers(mut call: Call) -> Result {
     let (stream, now) = (existing(&mut call)?, call.transaction.now_ms());
     let group = named(&call, &stream)?;
-    let consumers = stream.list::<Consumer>(&group.consumers(), call.transaction)?;
+    let consumers = stream.list_without_searches::<Consumer>(&group.consumers(), call.transaction)?;
+    let owners = stream.owners(group, call.transaction)?;
     call.out.array(consumers.len());
     for (name, consumer) in consumers {
         begin_named(call.out, 4, name);
-        int(call.out, "pending", stream.under(&group.owned_by(name)).len());
+        int(call.out, "pending", owners.get(name).copied().unwrap_or(0));
         int(call.out, "idle", now.saturating_sub(consumer.seen_at));
         int(call.out, "inactive", consumer.active_at.map_or(-1, |at| now.saturating_sub(at) as i64));
         call.transaction.check_reply(call.out)?;

@@ -11,6 +11,7 @@
 //!
 //! A group or consumer that is not the end of its name has its length in front. Ids are big-endian, so they sort.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
@@ -25,7 +26,7 @@ use crate::transaction::Transaction;
 use crate::types::Opened;
 use crate::types::ordered::effect::Edits;
 use crate::types::ordered::{Ordered, SEARCH_COST, STEP_COST};
-use crate::varint;
+use crate::{varint, work};
 
 const ID_BYTES: usize = size_of::<u128>();
 
@@ -253,9 +254,33 @@ impl<'k> Stream<'k> {
         prefix: &Name,
         transaction: &mut Transaction,
     ) -> Result<Vec<(&'a [u8], T)>> {
+        transaction.pay(self.under(prefix).len() * (4 * SEARCH_COST - work::ELEMENT))?;
+        self.list_without_searches(prefix, transaction)
+    }
+
+    /// Like [`Self::list`], for a caller that makes no search for each name.
+    pub(super) fn list_without_searches<'a, T: Deserialize<'a>>(
+        &'a self,
+        prefix: &Name,
+        transaction: &mut Transaction,
+    ) -> Result<Vec<(&'a [u8], T)>> {
         let ranks = self.under(prefix);
-        transaction.pay(ranks.len() * (4 * SEARCH_COST + 8 * prefix.len()))?;
+        transaction.pay(ranks.len() * (work::ELEMENT + 8 * prefix.len()))?;
         Ok(self.all().walk(ranks, false).map(|(name, value)| (&name[prefix.len()..], state(value))).collect())
+    }
+
+    /// The consumers of `group` that have pending entries, and how many. The other consumers cost nothing.
+    pub(super) fn owners(&self, group: GroupNames, transaction: &mut Transaction) -> Result<BTreeMap<&[u8], usize>> {
+        let prefix = group.owned();
+        let (mut rest, mut owners) = (self.under(&prefix), BTreeMap::new());
+        while let Some((name, _)) = rest.next().and_then(|rank| self.all().nth(rank)) {
+            transaction.pay(3 * SEARCH_COST + 8 * name.len())?;
+            let consumer = name.get(prefix.len() + size_of::<u32>()..name.len() - ID_BYTES).unwrap_or_default();
+            let owned = self.under(&group.owned_by(consumer));
+            rest.start = rest.start.max(owned.end);
+            owners.insert(consumer, owned.len());
+        }
+        Ok(owners)
     }
 }
 

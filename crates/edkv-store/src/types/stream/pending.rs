@@ -2,7 +2,7 @@
 
 use super::entries::parse_ids;
 use super::id::StreamId;
-use super::layout::{Consumer, GroupNames, Pending, Stream, state};
+use super::layout::{GroupNames, Pending, Stream, state};
 use crate::commands::arguments::{integer, keyword};
 use crate::commands::{Call, Error, Result};
 use crate::types::ordered::effect::Edits;
@@ -74,9 +74,7 @@ fn summary(call: Call) -> Result {
         call.out.nil_array();
         return Ok(());
     }
-    let consumers = stream.list::<Consumer>(&group.consumers(), call.transaction)?;
-    let counts = consumers.into_iter().map(|(name, _)| (name, stream.under(&group.owned_by(name)).len()));
-    let counts: Vec<_> = counts.filter(|&(_, count)| count > 0).collect();
+    let counts = stream.owners(group, call.transaction)?;
     call.out.array(counts.len());
     for (name, count) in counts {
         call.out.array(2);

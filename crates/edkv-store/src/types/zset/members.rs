@@ -133,6 +133,9 @@ pub(super) fn add(call: Call, options: &AddOptions, members: &[(&[u8], f64)]) ->
     }
     if !body.is_empty() {
         call.transaction.write(Change { kind, key, expires_at: key_expires_at, body: &body })?;
+        if expires_at.is_some_and(|at| at < call.transaction.shown_from_ms()) {
+            call.transaction.late_members += members.len();
+        }
     }
     if options.incr {
         write_score(call.out, last_score)
@@ -236,7 +239,7 @@ pub(super) fn zexpires(mut call: Call) -> Result {
         members.into_iter().for_each(|member| call.out.int(member.map_or(-2, time)));
         return Ok(());
     }
-    let (earliest, _) = peek(call.transaction, call.args[0])?.members().expiries();
+    let (earliest, _) = open(call.transaction, call.args[0])?.members().expiries();
     call.out.int(i64::from(earliest != NEVER));
     Ok(())
 }

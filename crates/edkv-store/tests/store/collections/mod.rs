@@ -3,6 +3,7 @@
 pub(crate) mod against_valkey;
 mod bounds;
 mod claims;
+mod groups;
 mod ids;
 mod replication;
 
