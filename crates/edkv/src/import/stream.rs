@@ -79,11 +79,16 @@ impl Stream {
     }
 
     fn of(info: &Reply, entries: BTreeMap<Id, Vec<Vec<u8>>>, groups: BTreeMap<Vec<u8>, Group>) -> Result<Self, Fault> {
+        let last_id = Id::parse(field(info, "last-generated-id"))?;
+        // A copy can get these pending entries only by an `XDEL`, after which its greatest deleted id is never zero again.
+        let is_deleted = |id: &Id| *id <= last_id && !entries.contains_key(id) && entries.range(..id).next().is_some();
+        let deleted = || groups.values().flat_map(|group| group.pending.keys().copied()).filter(is_deleted).max();
+        let reported = Id::parse(field(info, "max-deleted-entry-id")).ok().filter(|id| *id != Id::default());
         Ok(Self {
-            last_id: Id::parse(field(info, "last-generated-id"))?,
+            last_id,
             // Redis 6 has neither of these.
             entries_added: field(info, "entries-added").and_then(Reply::as_int).unwrap_or(entries.len() as i64),
-            max_deleted_id: Id::parse(field(info, "max-deleted-entry-id")).unwrap_or_default(),
+            max_deleted_id: reported.or_else(deleted).unwrap_or_default(),
             entries,
             groups,
         })
@@ -325,5 +330,21 @@ mod tests {
         let released = read(Unowned(&["worker"], -1)).await.unwrap();
         assert!(released == read(Unowned(&["", "worker"], 5)).await.unwrap());
         assert!(*released.pending[&Id(1, 0)].delivered_ms.end() < unix_ms() / 2);
+    }
+
+    #[test]
+    fn a_pending_entry_that_redis_6_has_deleted_counts_as_the_greatest_deleted() {
+        let info = Reply::Array(["last-generated-id", "4-0"].map(|word| Reply::Bulk(word.into())).into());
+        let greatest_deleted = |pending: &[u64]| {
+            let delivery = |&ms| (Id(ms, 0), Pending { consumer: Vec::new(), deliveries: 1, delivered_ms: 0..=0 });
+            let pending = pending.iter().map(delivery).collect();
+            let group = Group { last_delivered: Id(4, 0), entries_read: None, consumers: BTreeSet::new(), pending };
+            let entries = [2, 4].map(|ms| (Id(ms, 0), Vec::new())).into();
+            let stream = Stream::of(&info, entries, [(b"billing".to_vec(), group)].into());
+            stream.map_err(Fault::into_error).unwrap().max_deleted_id.to_string()
+        };
+        assert_eq!(greatest_deleted(&[1, 2, 3, 4]), "3-0");
+        // The copy trims an entry that is before the first, and a trim leaves the id alone.
+        assert_eq!(greatest_deleted(&[1, 2, 4]), "0-0");
     }
 }
