@@ -1,6 +1,6 @@
 //! `edkv feed`: prints durable changes as they come.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 
@@ -107,11 +107,14 @@ fn text_line(shard: u32, id: String, fields: &Fields) -> String {
 
 fn json_line(shard: u32, id: String, fields: &Fields) -> String {
     let (mut object, mut counts) = (json!({ "shard": shard, "change": id }), HashMap::new());
+    let names: HashSet<_> = fields.iter().map(|(name, _)| name).collect();
     for (name, value) in fields {
         // A stream's entry may have a field more than once. No field's own name has a lone backslash, since it is escaped.
         let count = counts.entry(name).and_modify(|count| *count += 1).or_insert(1);
-        let name = if *count == 1 { name.clone() } else { format!("{name}\\{count}") };
-        match str::from_utf8(value) {
+        let text = str::from_utf8(value);
+        let would_clash = text.is_err() && names.contains(&format!("{name}_hex"));
+        let name = if *count == 1 && !would_clash { name.clone() } else { format!("{name}\\{count}") };
+        match text {
             Ok(text) => object[name] = json!(text),
             Err(_) => object[format!("{name}_hex")] = json!(crate::text::hex(value)),
         }
@@ -181,5 +184,13 @@ mod tests {
         let line = json_line(0, "1-0".into(), &fields_of(b"trip", Edit::Xadd { id: (1, 0), fields }));
         let object: serde_json::Value = serde_json::from_str(&line).unwrap();
         assert_eq!([&object["field:stop"], &object["field:stop\\2"]], ["north", "south"]);
+    }
+
+    #[test]
+    fn json_keeps_a_field_that_is_not_text_apart_from_one_with_its_hex_name() {
+        let fields = vec![(b"map_hex".to_vec(), b"grid".to_vec()), (b"map".to_vec(), vec![0xff])];
+        let line = json_line(0, "1-0".into(), &fields_of(b"trip", Edit::Xadd { id: (1, 0), fields }));
+        let object: serde_json::Value = serde_json::from_str(&line).unwrap();
+        assert_eq!([&object["field:map_hex"], &object["field:map\\1_hex"]], ["grid", "ff"]);
     }
 }

@@ -81,18 +81,19 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
             }
         }
     }
+    let superseded = backup::list(data)?;
+    let damage = |file: &PathBuf| read_through(file).err().map(|error| format!("{}: {error}", file.display()));
+    unreadable.extend(superseded.iter().filter_map(damage));
     let (node, shards) =
         (node.and_then(name_of), cluster_meta.as_ref().map(|cluster_meta| cluster_meta.shards.len() as u32));
-    Ok(Inspection {
-        node,
-        shards,
-        files,
-        replicas,
-        unreadable,
-        superseded: backup::list(data)?,
-        exported,
-        placement: cluster_meta,
-    })
+    Ok(Inspection { node, shards, files, replicas, unreadable, superseded, exported, placement: cluster_meta })
+}
+
+/// Checks every checksum of a backup file.
+fn read_through(file: &Path) -> std::io::Result<()> {
+    let mut reader = backup::Reader::open(file)?;
+    while reader.next_chunk()?.is_some() {}
+    Ok(())
 }
 
 /// Also counts the children of splits that the node had stored before it saved a placement with them.
@@ -100,4 +101,27 @@ fn shard_count(placement: &Placement, log: &Recovered) -> u32 {
     let may_split = placement.cluster_version >= Version::THIRD;
     let logged = log.groups().filter(|&group| may_split && group != META_GROUP);
     logged.map(|shard| shard + 1).fold(placement.slots.shard_count(), u32::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use edkv_cluster::ClusterId;
+    use edkv_wire::Receipt;
+
+    use super::*;
+
+    #[test]
+    fn damage_to_a_file_of_a_superseded_history_is_reported() -> std::io::Result<()> {
+        let (data, as_of) = (tempfile::tempdir()?, Receipt { history: 7, shard: 0, epoch: 2, index: 3 });
+        let label = backup::Label { cluster: "kestrel".into(), cluster_id: ClusterId(9), shards: 1, as_of, unix_ms: 5 };
+        backup::Writer::create(data.path(), "old.backup", label)?.finish(None)?;
+        let unreadable = || inspect(data.path(), None).unwrap().unreadable;
+        assert_eq!(unreadable(), [""; 0]);
+
+        let path = data.path().join("old.backup");
+        let bytes = std::fs::read(&path)?;
+        std::fs::write(&path, &bytes[..bytes.len() - 1])?;
+        assert!(matches!(&unreadable()[..], [damage] if damage.contains("old.backup")));
+        Ok(())
+    }
 }
