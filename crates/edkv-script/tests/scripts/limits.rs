@@ -101,3 +101,14 @@ fn large_values_and_long_commands_fit() {
     let script = "local t = {} for i = 1, 7990 do t[i] = i end return redis.call('rpush', '{k}l', unpack(t))";
     assert_eq!(node.eval(script), ":7990");
 }
+
+/// Lua 5.1 hashes only some bytes of a long string, and these strings differ only in the others.
+#[test]
+#[should_panic(expected = "known issue: the script is stopped")]
+fn a_script_takes_many_long_strings_that_differ_only_near_their_end() {
+    let jobs = Vec::from_iter((0..8000).map(|id| format!(r#"{{"body":"{}","id":{}}}"#, "x".repeat(476), 100_000 + id)));
+    let words = ["EVAL", "return #ARGV", "1", "k"].into_iter().chain(jobs.iter().map(String::as_str));
+    let reply = Node::new(Clocks::SYSTEM).run(&Vec::from_iter(words.map(str::as_bytes)));
+    assert!(!reply.starts_with(b"-ERR too much work"), "known issue: the script is stopped");
+    assert_eq!(reply, b":8000\r\n");
+}

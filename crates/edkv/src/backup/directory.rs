@@ -258,3 +258,23 @@ impl fmt::Display for Directory {
         self.lack().map_or(Ok(()), |lack| write!(f, ", WITHOUT the keys of its {lack}"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use edkv_wire::Receipt;
+
+    use super::*;
+
+    /// This is what 0.1.0 sets aside for the lower half of a cluster's only shard, once a recovery has forgotten the split.
+    #[test]
+    #[should_panic(expected = "known issue: half a shard passes for a whole backup")]
+    fn half_a_shard_that_an_earlier_release_set_aside_is_no_whole_backup() {
+        let (directory, as_of) = (tempfile::tempdir().unwrap(), Receipt { history: 7, shard: 0, epoch: 2, index: 3 });
+        let label = Label { cluster: "kestrel".into(), cluster_id: ClusterId(9), shards: 1, as_of, unix_ms: 5 };
+        let mut writer = backup::Writer::create(directory.path(), &format!("{as_of}.backup"), label).unwrap();
+        writer.write(b"\0\x01b\0\x04paid".to_vec()).unwrap();
+        writer.finish(None).unwrap();
+        let checked = Directory::verify(directory.path()).and_then(|found| found.check_whole(directory.path()));
+        assert!(checked.is_err(), "known issue: half a shard passes for a whole backup");
+    }
+}

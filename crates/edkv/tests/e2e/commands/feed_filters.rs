@@ -229,3 +229,14 @@ fn caught_up_on(node: &Node) -> Result<Connection> {
     ensure!(connection.call(&["ED.FOLLOW", "STREAMS", name, id])? == Reply::Nil);
     Ok(connection)
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the field's expiry is not printed")]
+async fn a_printed_snapshot_has_the_expiries_of_fields() {
+    let (cluster, client) = one_node().await.unwrap();
+    say(&mut cluster.node("a0").connect().unwrap(), "HSETEX trip:{7} EX 3600 FIELDS 1 offer 12").unwrap();
+    client.put_with("driver:{7}", "here", DURABLE).await.unwrap();
+    let printed = edkv(&cluster, &["feed", "trip:", "--count=41", "--timeout=60s", "--snapshot"], "", 0).unwrap();
+    assert!(printed.contains(" op=hset key=trip:{7} field=offer "), "{printed}");
+    assert!(printed.contains(" op=hexpire "), "known issue: the field's expiry is not printed");
+}
