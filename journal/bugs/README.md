@@ -645,7 +645,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3006 [A large hash was refused while it fitted](3006-a-large-hash-was-refused-while-it-fitted.md): not explained.
 - 3351 [An empty standby was promoted while its import attached](3351-an-empty-standby-was-promoted-while-its-import-attached.md)
 - 3402 [Turns at the memory went unused](3402-turns-at-the-memory-went-unused.md)
-- 3460 [A check was smaller than the message that blocked the link](3460-a-check-was-smaller-than-what-blocked-the-link.md): open.
 - 3500 [A forgotten shard's receipt was confirmed](3500-a-forgotten-shards-receipt-was-confirmed.md)
 - 3501 [Half a shard passed for a whole backup](3501-half-a-shard-passed-for-a-whole-backup.md)
 - 3502 [The Rust client's map only grew](3502-the-rust-clients-map-only-grew.md)
@@ -667,3 +666,22 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3485 [A failed region deposed the forced one](3485-a-failed-region-deposed-the-forced-one.md)
 - 3486 [A full disk kept a spare file](3486-a-full-disk-kept-a-spare-file.md)
 - 3487 [Ids on a full node](3487-ids-on-a-full-node.md): partly open.
+- 3620 [Brief waits outlasted a pipeline's budget](3620-brief-waits-outlasted-a-pipelines-budget.md)
+- 3621 [A held publish ignored its budget](3621-a-held-publish-ignored-its-budget.md)
+- 3622 [A switchover lost popped jobs](3622-a-switchover-lost-popped-jobs.md)
+- 3623 [A switchover rejected our clients' puts](3623-a-switchover-rejected-puts.md)
+- 3624 [A library's repeat got a later receipt](3624-a-librarys-repeat-got-a-later-receipt.md)
+- 3625 [A pop by another name lost its job](3625-a-pop-by-another-name-lost-its-job.md)
+- 3626 [MONITOR showed a write with an id](3626-monitor-showed-a-write-with-an-id.md)
+- 3460 [A check was smaller than the message that blocked the link](3460-a-check-was-smaller-than-what-blocked-the-link.md)
+- 3590 [A stall went unreported to the node's other shards](3590-a-stall-went-unreported.md)
+- 3591 [A leader on a narrow link took tail after tail](3591-a-narrow-leader-took-tail-after-tail.md)
+- 3592 [An idle leader without a lease stayed](3592-an-idle-leader-without-a-lease-stayed.md)
+- 3593 [One report passed for a stall](3593-one-report-passed-for-a-stall.md)
+- 3594 [Three faults of the simulator](3594-three-faults-of-the-simulator.md)
+- 3596 [A link too narrow for a release](3596-a-link-too-narrow-for-a-release.md): open.
+- 3460 [A check was smaller than the message that blocked the link](3460-a-check-was-smaller-than-what-blocked-the-link.md): open.
+- 3640 [One large reply made a cluster unrestorable](3640-one-large-reply-made-a-cluster-unrestorable.md)
+- 3641 [A cut-over missed a recovered shard](3641-a-cutover-missed-a-recovered-shard.md)
+- 3642 [A standby showed keys that Redis never had](3642-a-standby-showed-keys-that-redis-never-had.md)
+- 3643 [An empty Redis emptied its standby](3643-an-empty-redis-emptied-its-standby.md)

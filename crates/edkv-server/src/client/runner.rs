@@ -98,7 +98,7 @@ impl Runner {
         began: Time,
         ahead: Option<Ahead<commands::Context>>,
     ) -> io::Result<Ran> {
-        if self.session.caller.is_killed() {
+        if self.session.caller.is_killed() || (self.session.caller.is_retired() && !self.session.retire()) {
             return Err(io::Error::other("it was killed"));
         }
         while let Some(probe) = self.session.caller.probes.as_mut().and_then(|probes| probes.try_recv().ok()) {

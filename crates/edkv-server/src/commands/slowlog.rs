@@ -30,14 +30,15 @@ pub(super) fn rows() -> Vec<Command> {
 }
 
 /// A request as others may see it. Only a command on keys keeps its arguments, since any other argument might be a password.
-/// A write to a durable key does not, since it may yet be lost.
+/// A write to a durable key, or one that `has_id`, does not, since it may yet be lost.
 pub(super) fn without_secrets<'a>(
     cluster: &Cluster,
     client: &Client,
     command: &Command,
     args: Args<'a>,
+    has_id: bool,
 ) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-    let is_shown = command.has(Flags::DATA) && !may_write_durable_key(cluster, client, command, args);
+    let is_shown = command.has(Flags::DATA) && !has_id && !may_write_durable_key(cluster, client, command, args);
     args.iter().enumerate().map(move |(place, &arg)| if place == 0 || is_shown { arg } else { b"(redacted)" })
 }
 
@@ -76,7 +77,7 @@ pub(super) fn entry(
         at,
         parts,
         is_sync: is_sync(command.name),
-        args: abridge(without_secrets(cluster, client, command, &args), args.len()),
+        args: abridge(without_secrets(cluster, client, command, &args, command.name == "ed.once"), args.len()),
         address: client.address,
         client_name: client.labels.lock().name.clone(),
     })
