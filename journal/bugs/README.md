@@ -687,3 +687,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3641 [A cut-over missed a recovered shard](3641-a-cutover-missed-a-recovered-shard.md)
 - 3642 [A standby showed keys that Redis never had](3642-a-standby-showed-keys-that-redis-never-had.md)
 - 3643 [An empty Redis emptied its standby](3643-an-empty-redis-emptied-its-standby.md)
+- 3660 [Random members repeated](3660-random-members-repeated.md)
+- 3661 [`ED.ZEXPIRES` counted an expired member](3661-zexpires-counted-an-expired-member.md)
+- 3662 [A transaction waited for its own expired members](3662-a-transaction-waited-for-its-own-members.md)
+- 3663 [Idle consumers broke `XPENDING` and `XINFO CONSUMERS`](3663-idle-consumers-broke-xpending.md): partly open.
+- 3664 [A stream from Redis 6 was never imported](3664-a-stream-from-redis-6-was-never-imported.md)
+- 3665 [`edkv feed --json` dropped a field, and `edkv inspect` missed damage](3665-feed-and-inspect-left-things-out.md): partly open.
