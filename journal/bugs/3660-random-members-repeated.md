@@ -12,3 +12,5 @@ The replica's own generator is not drawn from, so the simulator's seeds keep the
 **The tests** are in `edkv-core`'s `replica/chance.rs`. Both fail without the fix.
 
 **The cost.** Two hashes of 16 bytes for each copy.
+
+**The first case** marked its shard in a way that 0.2.0 refuses, so a copy took its receipt from a durable put. The case of [the stream from Redis 6](3664-a-stream-from-redis-6-was-never-imported.md) likewise had to run `edkv follow` first. Both copies fail without their fixes.
