@@ -155,8 +155,11 @@ fn interrupt(harness: &Harness, args: &[&str], victims: &[&Node]) -> Result<()> 
         let replicas = harness.nodes().iter().filter_map(|node| node.status().ok()).flat_map(|status| status.replicas);
         replicas.filter_map(|replica| replica.history.filter(|_| replica.is_recovered)).collect::<BTreeSet<_>>()
     };
-    let (before, tool) = (histories(), Tool::start(harness.cluster, args)?);
-    wait_until("a new history", || Ok(!histories().is_subset(&before)))?;
+    let (before, mut tool) = (histories(), Tool::start(harness.cluster, args)?);
+    if let Err(late) = wait_until("a new history", || Ok(!histories().is_subset(&before))) {
+        _ = tool.0.kill();
+        return Err(late.context(tool.finish().err().map_or("the tool has succeeded".into(), |it| it.to_string())));
+    }
     sleep(harness.lease.mul_f64(4.0 * fastrand::f64().powi(3)));
     victims.iter().try_for_each(|node| harness.kill(node))?;
     drop(tool);
@@ -252,7 +255,7 @@ impl Tool {
 
     fn finish(mut self) -> Result<()> {
         let said = std::io::read_to_string(self.0.stderr.take().context("it was asked for")?)?;
-        ensure!(self.0.wait()?.success(), "the tool failed: {}", said.lines().last().unwrap_or_default());
+        ensure!(self.0.wait()?.success(), "the tool failed: {}", said.trim());
         Ok(())
     }
 }
