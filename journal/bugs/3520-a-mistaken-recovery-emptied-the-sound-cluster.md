@@ -28,4 +28,4 @@ Every test of the way back made one.
 **The cost.** A returning node needs the `id` line, or `edkv recover --cluster-id`, if its partner's machine was replaced at an address that it does not know. It also waits while too many other members are down.
 
 **Still open.** A sound node that was only given up joins if a new machine answers at its partner's address. It sees exactly what it would if the partner had burnt, so only an operator at every return could tell.
-Every sound quorum has a node for which a new machine stood in, and that one keeps its replica. So the synced puts stay in a replica, but the way back needs empty machines, and voids the receipts.
+Every sound quorum has a node for which a new machine stood in, and that one keeps its replica, unless the new machine started on a copy of its disk. So the synced puts stay in a replica, but the way back needs empty machines, and voids the receipts.

@@ -103,6 +103,10 @@ impl DurableKeys {
         self.matcher.as_deref()
     }
 
+    pub(crate) fn has_patterns(&self) -> bool {
+        self.matcher().is_some_and(|it| !it.patterns.is_empty())
+    }
+
     pub(crate) fn patterns(&self) -> DurablePatterns {
         DurablePatterns(self.matcher.clone())
     }
@@ -257,6 +261,19 @@ mod tests {
         follower.commit(2, &log(&mut leader, 2, &rule(6, ""))).unwrap();
         assert_eq!(["trip:1", "fare:1"].map(|key| is_durable(&mut follower, key)), [false, true]);
         assert!(!is_durable(&mut leader, "trip:1"));
+    }
+
+    #[test]
+    fn a_flush_is_a_durable_write_although_only_the_announced_rule_has_a_pattern() {
+        let mut store = Store::new(1);
+        log(&mut store, 1, &rule(6, ""));
+        let (set, args) = (lookup(b"set").unwrap(), [&b"set"[..], b"fare:1", b"paid"]);
+        store.execute(set, &args, context(2), &mut Writer::default()).unwrap();
+        let effect = Effect::from(store.take_effect().unwrap());
+        store.commit(2, &effect).unwrap();
+        store.announce_durable_rule(&rule(4, "fare:*"));
+        store.clear(context(3)).unwrap();
+        assert_eq!(store.last_durable_write(), 3);
     }
 
     #[test]

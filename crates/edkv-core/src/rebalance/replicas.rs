@@ -250,6 +250,9 @@ fn apply_placement(host: &impl Host, shard: &mut Shard, placement: &Placement, h
         let (patterns, users) = (placement.settings.durable_keys.as_str().to_owned(), placement.users.durable_names());
         let (version, is_remote) = (placement.durable_keys_version, placement.settings.is_remote());
         shard.set_durable_rule(DurableRule { version, patterns, users, is_remote });
+        if placement.was_recovered() {
+            shard.set_recovered_version(placement.version);
+        }
         shard.set_role(edkv_cluster::role::order_for(placement, group));
         shard.set_ancestry(placement.settings.regions.is_heir());
         shard.set_standby(placement.settings.regions.standby.map(|standby| standby.link));

@@ -3,7 +3,7 @@
 //! A step is taken on a client's thread, which must touch no disk. So the desk only queues what is to be stored, and
 //! answers [`StepError::Busy`] until the [`Steward`](super::Steward) has stored it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use edkv_cluster::{ClusterId, Placement};
@@ -41,8 +41,8 @@ struct State {
     /// Changes at every start and every adoption, so that a late request to adopt has no effect.
     token: u64,
     adoption: Option<Adoption>,
-    /// The members whose last answers came from another cluster. One query reaches only some of a large cluster's.
-    departed: BTreeSet<u32>,
+    /// By member, the cluster that it last answered from. One query reaches only some of a large cluster's members.
+    whereabouts: BTreeMap<u32, Option<ClusterId>>,
     /// By group. Both hold only groups that are closed.
     deliveries: BTreeMap<u32, Delivery>,
     readings: BTreeMap<u32, Reading>,
@@ -197,13 +197,19 @@ impl Desk {
         self.state.lock().token
     }
 
-    /// Notes whether each of some members has left the node's cluster, and returns all that have.
-    pub(super) fn note_departures(&self, members: impl Iterator<Item = (u32, bool)>) -> BTreeSet<u32> {
-        let (left, stayed): (BTreeSet<_>, BTreeSet<_>) = members.partition(|&(_, has_left)| has_left);
-        let departed = &mut self.state.lock().departed;
-        departed.extend(left.into_iter().map(|(member, _)| member));
-        departed.retain(|&member| !stayed.contains(&(member, false)));
-        departed.clone()
+    /// Notes which cluster each of some members is in, or that this is in doubt. Returns the last note on every member.
+    pub(super) fn note_whereabouts(
+        &self,
+        members: impl Iterator<Item = (u32, Option<ClusterId>)>,
+    ) -> BTreeMap<u32, Option<ClusterId>> {
+        let mut news = BTreeMap::new();
+        for (member, cluster) in members {
+            // Two machines may answer under one id.
+            news.entry(member).and_modify(|it: &mut Option<_>| *it = it.filter(|_| *it == cluster)).or_insert(cluster);
+        }
+        let whereabouts = &mut self.state.lock().whereabouts;
+        whereabouts.extend(news);
+        whereabouts.clone()
     }
 
     /// Queues `adoption`, if the node has not restarted or adopted another placement since it gave out `token`.

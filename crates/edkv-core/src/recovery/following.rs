@@ -20,12 +20,12 @@ use crate::rebalance::Host;
 pub fn follow_refounding(host: &impl Host, disk: u64, given_peers: &[String], answers: &[Answer]) {
     let (token, own) = (host.desk().token(), host.placement());
     // Whoever answers at another address may be a new machine, beside which the member still runs.
-    let has_left = |answer: &Answer| {
+    let cluster_of = |answer: &Answer| {
         let member = own.node_named(&answer.node)?;
         let is_in_place = answer.peer == member.peer || given_peers.contains(&answer.peer);
-        Some((member.number, answer.placement.cluster_id != own.cluster_id && is_in_place))
+        Some((member.number, is_in_place.then_some(answer.placement.cluster_id)))
     };
-    let departed = host.desk().note_departures(answers.iter().filter_map(has_left));
+    let whereabouts = host.desk().note_whereabouts(answers.iter().filter_map(cluster_of));
     let is_outsider = |it: &&Answer| it.placement.cluster_id != own.cluster_id && own.node_named(&it.node).is_some();
     let outsiders = Vec::from_iter(answers.iter().filter(is_outsider));
     if outsiders.is_empty() {
@@ -34,11 +34,15 @@ pub fn follow_refounding(host: &impl Host, disk: u64, given_peers: &[String], an
     let (from, awaited) = ((own.cluster_id, known_version(host, &own)), host.desk().awaited_id(&own));
     // If another disk has run in this one's place, the same may go for every member that seems to have left.
     let has_stand_in = has_been_replaced(disk, &outsiders) && holds_a_history(host, &own);
-    let remaining = BTreeSet::from_iter(own.nodes.iter().map(|it| it.number).filter(|it| !departed.contains(it)));
+    // An answer from any third cluster may have come from an old machine of that member.
+    let remaining = |other: &Placement| {
+        let has_left = |member: &u32| whereabouts.get(member) == Some(&Some(other.cluster_id));
+        BTreeSet::from_iter(own.nodes.iter().map(|it| it.number).filter(|it| !has_left(it)))
+    };
     let may_join = |other: &&Placement| {
         let is_named = awaited.is_some_and(|id| other.ids.contains(&id));
         let loses_nothing =
-            || other.includes(from.0, from.1) && !has_stand_in && !other.ends_a_majority_of(&own, &remaining);
+            || other.includes(from.0, from.1) && !has_stand_in && !other.ends_a_majority_of(&own, &remaining(other));
         other.is_established()
             && (is_named || loses_nothing())
             && may_adopt(host, &own, other)

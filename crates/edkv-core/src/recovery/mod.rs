@@ -53,6 +53,7 @@ pub use self::plan::{Options, Plan, Planned, Problem, Source};
 pub use self::quorum_status::{QuorumStatus, is_pending};
 pub use self::request::{Reply, Request, StepError, Strangers};
 use self::returned_keys::take_keys_of;
+pub(crate) use self::rules::united_patterns;
 pub use self::seed::{Seed, SeedReader, SeedWriter, remove_seed};
 pub use self::steward::Steward;
 pub use self::successor::{Charter, Successor};

@@ -250,6 +250,15 @@ fn a_node_follows_no_refounding_while_it_could_be_a_majority_with_another_member
 }
 
 #[test]
+fn a_member_that_has_answered_from_a_third_cluster_does_not_count_as_gone() {
+    let node = one_of_three();
+    let [third, new] = [ClusterId(8), RUN].map(|id| node.placement().refounded(id, 3).establish().unwrap());
+    assert!(!follows(&node, &[answer("c0", &third)]));
+    assert!(!follows(&node, &[answer("b0", &new)]), "c0 may still be in the node's own cluster");
+    assert!(follows(&node, &[answer("c0", &new)]));
+}
+
+#[test]
 fn a_node_keeps_its_history_if_another_disk_has_run_in_its_place() {
     const OTHER: u64 = DISK + 1;
     let cases: [([&[u64]; 2], bool); 5] = [
@@ -268,6 +277,33 @@ fn a_node_keeps_its_history_if_another_disk_has_run_in_its_place() {
             .map(|(id, disks)| bootstrap::Answer { asker_disks: disks.to_vec(), ..answer(id, &new) });
         assert_eq!(follows(&node, &answers), !keeps_it, "{seen:?}");
     }
+}
+
+/// Witnesses know a disk by an id that its copies share, so they cannot tell the stand-in from the node.
+#[test]
+#[should_panic(expected = "known issue: the replaced node has joined")]
+fn a_sound_node_keeps_its_replicas_although_its_stand_in_started_on_a_copy_of_its_disk() {
+    let write_on = |disk: &MemDisk, entropy| {
+        let (owner, marker) = (Owner { cluster: "t".into(), node: 0 }, FreshnessMarker::on(&MemDisk::new()));
+        let (mut log, _) = edkv_log::open(Arc::new(disk.clone()), marker, &owner, Options::default(), entropy).unwrap();
+        let mut batch = Batch::new();
+        batch.record(0, |bytes| bytes.push(1));
+        log.write([&batch]).unwrap();
+        log.standing().show(1).unwrap()
+    };
+    let disk = MemDisk::new();
+    let before = write_on(&disk, 1);
+    let (of_stand_in, of_node) = (write_on(&disk.copy(), 2), write_on(&disk, 3));
+
+    let (node, history) = (one_of_three(), ClusterId(8));
+    node.seed(history).unwrap();
+    node.commit(RecoveryStep::Open { id: history, shards: vec![0] });
+    let new = node.placement().refounded(RUN, 3).establish().unwrap();
+    let asker_disks = vec![before.disk(), of_stand_in.disk()];
+    let answers = ["b0", "c0"].map(|id| bootstrap::Answer { asker_disks: asker_disks.clone(), ..answer(id, &new) });
+    follow_refounding(&node, of_node.disk(), &[], &answers);
+    node.work();
+    assert!(node.placement().cluster_id != RUN, "known issue: the replaced node has joined");
 }
 
 /// The next version of `placement`, which has the users of `listing`.

@@ -135,7 +135,7 @@ pub(super) fn with_rule_in_order(chunk: Vec<u8>, placement: &Placement, shard: u
 }
 
 /// The patterns of both rules, or only the `later` ones if together they are over the setting's limit.
-pub(super) fn united_patterns(later: &str, earlier: &KeyPatterns) -> KeyPatterns {
+pub(crate) fn united_patterns(later: &str, earlier: &KeyPatterns) -> KeyPatterns {
     let others = earlier.as_str().split_whitespace().filter(|&it| later.split_whitespace().all(|own| own != it));
     let both = Vec::from_iter(later.split_whitespace().chain(others)).join(" ");
     both.parse().or_else(|_| later.parse()).unwrap_or_else(|_| earlier.clone())

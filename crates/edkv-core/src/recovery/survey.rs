@@ -73,11 +73,17 @@ impl<E: Environment> Nodes<E> {
             let members = described().filter(|(_, it)| it.cluster == cluster.cluster_id);
             Vec::from_iter(members.map(|(&node, _)| self.view.name(node).to_owned()))
         };
-        // The later cluster may be a mistake, if enough of the earlier one is left to go on.
+        // The later cluster may be a mistake, if enough of the earlier one is left to go on. A node that has heard of the later
+        // one and stays out may know better, since it also counts silent members and stand-ins.
         let could_go_on = |earlier: &Placement, later: &Placement| {
             let has_data = |it: &Description| it.replicas.iter().any(|replica| replica.history.is_some());
-            let left = described().filter(|(_, it)| it.cluster == earlier.cluster_id && has_data(it));
-            later.is_established() && later.ends_a_majority_of(earlier, &left.map(|(&node, _)| node).collect())
+            let left = || described().filter(|(_, it)| it.cluster == earlier.cluster_id && has_data(it));
+            let remaining = if left().any(|(_, it)| it.successor.is_some()) {
+                earlier.nodes.iter().map(|it| it.number).collect()
+            } else {
+                left().map(|(&node, _)| node).collect()
+            };
+            later.is_established() && later.ends_a_majority_of(earlier, &remaining)
         };
         let covers_all = |it: &&&Placement| {
             clusters.iter().all(|other| it.covers(other) && !could_go_on(other, it))

@@ -36,6 +36,14 @@ impl Shard {
         }
     }
 
+    /// Sets the `version` of a recovered cluster's placement. That shows whether a later rule in the log is another cluster's.
+    pub(crate) fn set_recovered_version(&mut self, version: u64) {
+        // A rule's version is one more than its placement's.
+        if self.durable_keys.set_horizon(version + 1) && self.durable_keys.is_due(self.store.durable_rule()) {
+            self.schedule(Urgency::Immediate);
+        }
+    }
+
     /// The version of the placement's rule if the shard has committed that very rule, and otherwise 0. A higher version in the
     /// log proves nothing, since it may be another cluster's.
     pub fn confirmed_rule_version(&self) -> u64 {
@@ -44,11 +52,11 @@ impl Shard {
     }
 
     pub(super) fn log_durable_rule(&mut self, now: Now) {
-        if self.durable_keys.replaces(self.store.durable_rule())
+        if self.durable_keys.is_due(self.store.durable_rule())
             && self.serving(now).is_ok_and(|current| !self.durable_keys.is_pending(current))
             && self.writable(now).is_ok()
         {
-            let rule = self.durable_keys.rule().clone();
+            let rule = self.durable_keys.in_place_of(self.store.durable_rule());
             let logged = self.execute(now, &mut Default::default(), |keys, _| keys.set_durable_rule(&rule));
             self.durable_keys.note_proposal(logged.ok());
         }

@@ -208,7 +208,7 @@ impl Store {
     pub fn clear(&mut self, context: Context) -> Result<Outcome, MustWait> {
         let outcome = self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.clear())?;
         // Any of the deleted keys may have been a durable key.
-        if outcome.has_effect && (!self.durable_rule().patterns.is_empty() || self.is_remote()) {
+        if outcome.has_effect && (self.durable_keys.has_patterns() || self.is_remote()) {
             self.last_durable_write = context.index;
         }
         Ok(outcome)

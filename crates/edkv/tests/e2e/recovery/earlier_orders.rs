@@ -3,6 +3,8 @@
 use anyhow::{Result, ensure};
 use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Node, Options, wait_until};
+use edkv_server::backup::Reader;
+use edkv_store::DurableRule;
 use edkv_wire::status::LifeStatus;
 
 use crate::placement::splits::{quarters, split};
@@ -25,19 +27,40 @@ fn set_durable_keys(cluster: &Cluster, value: &str) -> Result<()> {
 
 /// Both recoveries go on from the same placement, so the first one's backup has a rule with a version that the second has yet
 /// to reach.
+fn recover_from_another_recoverys_backup(cluster: &Cluster) -> Result<()> {
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    cluster.kill_all();
+    swap_machine(cluster, b0, "first", None).and_then(|()| start_listening(&[b0, c0]))?;
+    recover_with(cluster, &["--give-up=a0"])?;
+    count_up(cluster).and_then(|()| set_durable_keys(cluster, "trip:*"))?;
+    edkv(cluster, &["backup", "saved", "--timeout=60s"], 0)?;
+
+    [b0, c0].into_iter().try_for_each(|node| swap_machine(cluster, node, "second", None))?;
+    start_listening(&[a0, b0, c0])?;
+    recover_with(cluster, &["--from=saved", "--shards=0"]).map(drop)
+}
+
+#[test]
+fn a_backup_has_the_clusters_rule_after_a_recovery_from_another_recoverys_backup() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..small() })?;
+    set_durable_keys(&cluster, "fare:*")?;
+    wait_until("a0 to have the rule", || Ok(cluster.node("a0").placement()?.durable_keys_version > 0))?;
+    cluster.node("a0").stop()?;
+    recover_from_another_recoverys_backup(&cluster)?;
+    let mut names = (0..).map(|number| format!("later-{number}"));
+    wait_until("a backup to have the patterns of both", || {
+        let name = names.next().expect("they never end");
+        edkv(&cluster, &["backup", &name, "--timeout=60s"], 0)?;
+        let chunk = Reader::open(&cluster.dir().join(name).join("shard-00000.backup"))?.next_chunk()?;
+        Ok(chunk.and_then(|chunk| DurableRule::in_chunk(&chunk)).is_some_and(|it| it.patterns == "fare:* trip:*"))
+    })
+}
+
 #[test]
 fn a_shard_takes_new_rules_after_a_recovery_from_another_recoverys_backup() -> Result<()> {
     let cluster = start(Options { shards: 1, ..small() })?;
-    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
-    cluster.kill_all();
-    swap_machine(&cluster, b0, "first", None).and_then(|()| start_listening(&[b0, c0]))?;
-    recover_with(&cluster, &["--give-up=a0"])?;
-    count_up(&cluster).and_then(|()| set_durable_keys(&cluster, "trip:*"))?;
-    edkv(&cluster, &["backup", "saved", "--timeout=60s"], 0)?;
-
-    [b0, c0].into_iter().try_for_each(|node| swap_machine(&cluster, node, "second", None))?;
-    start_listening(&[a0, b0, c0])?;
-    recover_with(&cluster, &["--from=saved", "--shards=0"])?;
+    recover_from_another_recoverys_backup(&cluster)?;
+    let a0 = cluster.node("a0");
     let has_logged_the_rule = || {
         let wanted = cluster.current_placement()?.durable_keys_version;
         let logged = cluster.nodes().iter().map(|node| anyhow::Ok(node.status()?.replicas[0].durable_keys_version));

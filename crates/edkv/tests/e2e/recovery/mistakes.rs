@@ -35,6 +35,12 @@ fn check_stopped_and_whole(node: &Node) -> Result<()> {
     Ok(())
 }
 
+fn check_that_a_recovery_asks_for_an_id(cluster: &Cluster) -> Result<()> {
+    let refusal = edkv(cluster, &["recover", "--yes", "--timeout=60s"], 1)?;
+    ensure!(refusal.contains("nothing shows which is in use"), "{refusal}");
+    Ok(())
+}
+
 /// `b0` and `c0` sync some puts without `a0`, and change no placement. The cluster is then recovered from `a0` and two new
 /// machines. `bring_back` has the old ones meet that cluster, and the operator takes the way back.
 fn check_the_way_back(bring_back: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
@@ -49,8 +55,7 @@ fn check_the_way_back(bring_back: impl FnOnce(&Cluster) -> Result<()>) -> Result
     start_listening(&[a0, b0, c0]).and_then(|()| recover(&cluster)).and_then(|_| cluster.wait_ready())?;
 
     bring_back(&cluster)?;
-    let refusal = edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 1)?;
-    ensure!(refusal.contains("nothing shows which is in use"), "{refusal}");
+    check_that_a_recovery_asks_for_an_id(&cluster)?;
 
     a0.kill();
     recover_with(&cluster, &["--rule-out=a0", "--give-up=a0"])?;
@@ -77,6 +82,7 @@ fn sound_nodes_that_return_one_at_a_time_keep_their_keys_even_through_a_restart(
         for node in ["b0", "c0"].map(|id| cluster.node(id)) {
             swap_machine(cluster, node, "mistaken", Some("sound"))?;
             start_listening(&[node]).and_then(|()| check_stopped_and_whole(node))?;
+            check_that_a_recovery_asks_for_an_id(cluster)?;
             node.kill();
             start_listening(&[node]).and_then(|()| check_stopped_and_whole(node))?;
         }

@@ -302,7 +302,13 @@ async fn machines_that_were_given_up_mislead_no_client_of_the_new_history_and_yi
         let mut replicas = statuses.iter().flat_map(|it| it.replicas.iter().chain(&it.meta_group));
         Ok(replicas.all(|it| it.life == LifeStatus::Waiting))
     })?;
+    let histories = |node: &Node| anyhow::Ok(Vec::from_iter(node.status()?.replicas.into_iter().map(|it| it.history)));
+    let old = [histories(b0)?, histories(c0)?].concat();
+    ensure!(old.len() == 12 && old.iter().all(Option::is_some), "a waiting node has emptied a replica: {old:?}");
     edkv(&cluster, &["recover", "--yes", "--timeout=60s", &format!("--cluster-id={id}")], 0)?;
+    wait_until("the old history to be given up", || {
+        Ok([histories(b0)?, histories(c0)?].concat().iter().all(|it| !old.contains(it)))
+    })?;
     assert_eq!(Router::new(&cluster).call(&["GET", &key])?, bulk("paid"));
     Ok(())
 }
