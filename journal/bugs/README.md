@@ -660,6 +660,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3521 [A recovery took a slow node for an absent one](3521-a-recovery-took-a-slow-node-for-an-absent-one.md)
 - 3522 [Two refoundings counted the same versions](3522-two-refoundings-counted-the-same-versions.md)
 - 3523 [A split never ended after a recovery](3523-a-split-never-ended-after-a-recovery.md)
+- 3524 [A member that was seen in a third cluster counted as gone](3524-a-member-seen-in-a-third-cluster-counted-as-gone.md): one case is open.
+- 3525 [A recovery took in a sound node that stayed out](3525-a-recovery-took-in-a-sound-node-that-stayed-out.md)
+- 3526 [A backup lacked the rule of a recovered cluster](3526-a-backup-lacked-the-rule-of-a-recovered-cluster.md)
 - 3480 [A start took gigabytes](3480-a-start-took-gigabytes.md)
 - 3481 [A Python reply reached the wrong call](3481-a-python-reply-reached-the-wrong-call.md)
 - 3482 [Threads reordered a Python pipeline after a split](3482-threads-reordered-a-python-pipeline.md)
