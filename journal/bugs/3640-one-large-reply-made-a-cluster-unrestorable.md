@@ -8,7 +8,7 @@
 **Cause.** A snapshot's chunk ends between two records, and an id's record has the whole reply, of up to a log entry's 16 MiB. `ED.INIT`, `ED.RECOVER` and `ED.ARCHIVE LOAD` carry a chunk in one request, and a node took 8 MiB at most.
 No other record is so large: a string, a field or a stream's entry has at most 4 MiB. Files of keys and frames between nodes already allowed 32 MiB, and a standby's entries 17 MiB. This was read in the code.
 
-**Fix.** Those three may have 32 MiB, if an admin sends them. A first attempt missed the archive's. Every other request keeps its limit. Dividing the record would have changed the format, and left the backups that exist unrestorable.
+**Fix.** Those three may have 32 MiB, if their sender [may run them](3645-every-named-user-could-send-a-chunk.md). A first attempt missed the archive's. Every other request keeps its limit. Dividing the record would have changed the format, and left the backups that exist unrestorable.
 
 **Cost.** A node holds one such request, and a copy or two of its chunk, while it is restored or recovered.
 

@@ -250,7 +250,7 @@ fn only_an_admins_chunk_of_keys_may_exceed_the_limit_on_requests() {
     ] {
         let start = format!("*3\r\n${}\r\n{name}\r\n$2\r\na0\r\n${bytes}\r\n", name.len());
         let mut parser = RequestParser::default();
-        parser.fit_limit_to(start.as_bytes(), is_admin);
+        parser.fit_limit_to(start.as_bytes(), |words| is_admin && words == [name.as_bytes()]);
         assert_eq!(parser.parse(start.as_bytes()).is_ok(), is_taken, "{name} of {bytes} bytes");
     }
 }

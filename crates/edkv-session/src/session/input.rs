@@ -78,7 +78,11 @@ impl Input {
         if self.skipped.is_some() {
             return Ok(self.skip(call, run.input, &mut run.consumed));
         }
-        self.parser.fit_limit_to(&run.input[run.consumed..], call.caller.has(Right::Admin));
+        self.parser.fit_limit_to(&run.input[run.consumed..], |words| {
+            // Every named user has that right, and is held to its rules instead.
+            let is_allowed = |command| call.user.grant.check::<N>(command, words).is_ok();
+            call.caller.has(Right::Admin) && N::table().named(words[0]).is_some_and(is_allowed)
+        });
         match self.parser.parse(&run.input[run.consumed..]) {
             Ok(Some(request)) => {
                 let args: SmallVec<[_; 8]> = request.args.iter().collect();

@@ -9,9 +9,12 @@ use crate::{MAX_CHUNK_REQUEST_BYTES, MAX_REQUEST_BYTES};
 
 /// The parser keeps capacity for this many arguments, and frees the excess after a longer request.
 const ARGS_KEPT: usize = 1024;
-/// How the command line begins the requests that may carry a chunk of keys.
-const WITH_CHUNKS: [&[u8]; 3] =
-    [b"*4\r\n$10\r\nED.ARCHIVE\r\n", b"*3\r\n$7\r\nED.INIT\r\n", b"*3\r\n$10\r\nED.RECOVER\r\n"];
+/// How the command line begins the requests that may carry a chunk of keys, and the words that name their commands.
+const WITH_CHUNKS: [(&[u8], &[&[u8]]); 3] = [
+    (b"*4\r\n$10\r\nED.ARCHIVE\r\n", &[b"ED.ARCHIVE", b"LOAD"]),
+    (b"*3\r\n$7\r\nED.INIT\r\n", &[b"ED.INIT"]),
+    (b"*3\r\n$10\r\nED.RECOVER\r\n", &[b"ED.RECOVER"]),
+];
 
 /// The limits on one request. The store checks the sizes of keys and values.
 #[derive(Clone, Copy, Debug)]
@@ -113,9 +116,10 @@ impl RequestParser {
         Self { limits, ..Self::default() }
     }
 
-    /// Sets a node's limit on bytes for the request at the start of `input`, by whether an admin sends a chunk of keys in it.
-    pub fn fit_limit_to(&mut self, input: &[u8], is_admin: bool) {
-        let has_chunk = is_admin && WITH_CHUNKS.iter().any(|start| input.starts_with(start));
+    /// Sets a node's limit on bytes for the request at the start of `input`, by whether it may carry a chunk of keys, and its
+    /// sender `may_run` its command.
+    pub fn fit_limit_to(&mut self, input: &[u8], may_run: impl Fn(&[&[u8]]) -> bool) {
+        let has_chunk = WITH_CHUNKS.iter().any(|(start, words)| input.starts_with(start) && may_run(words));
         self.limits.request_bytes = if has_chunk { MAX_CHUNK_REQUEST_BYTES } else { MAX_REQUEST_BYTES } as u32;
     }
 

@@ -52,7 +52,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let mut parser = RequestParser::default();
     while !login.has_failed {
-        parser.fit_limit_to(input.unread(), login.is_operator());
+        parser.fit_limit_to(input.unread(), |_| login.is_operator());
         let Some(request) = parser.parse(input.unread()).map_err(io::Error::other)? else {
             if input.fill(&mut stream).await? == 0 {
                 break;

@@ -7,7 +7,8 @@ use edkv_wire::resp::Reply;
 use super::{archived, next_moment, restored};
 use crate::backups::backup_and_inspect::edkv;
 use crate::recovery::lost_majorities::lose_majority;
-use crate::support::{Router, single, small};
+use crate::security::users::{change, log_in};
+use crate::support::{Router, single, small, start};
 
 const MEMORY: Option<u64> = Some(2 << 30);
 /// Its reply has 13 MB, which is about the most work that one command may do.
@@ -41,4 +42,18 @@ fn a_large_reply_that_an_id_keeps_goes_through_an_archive_a_backup_and_a_recover
     lose_majority(&cluster)?;
     wait_for("a recovery", || edkv(&cluster, &["recover", "--yes", "--timeout=60s"], "", 0))?;
     check_repeats(&cluster, &first)
+}
+
+#[test]
+fn a_user_may_send_a_large_chunk_only_in_a_command_that_it_may_run() -> Result<()> {
+    let cluster = start(Options { shards: 1, max_memory: MEMORY, ..single() })?;
+    change(&mut cluster.node("a0").connect()?, "SETUSER eve on >pw ~* +ed.recover")?;
+    let (mut eve, chunk) = (log_in(cluster.node("a0"), "eve")?, "x".repeat(9 << 20));
+    let mut is_too_large = |words: &[&str]| {
+        let reply = eve.call(&[words, &[&chunk]].concat())?;
+        anyhow::Ok(matches!(reply, Reply::Error(error) if error.to_string().contains("a request may take at most")))
+    };
+    assert!(is_too_large(&["ED.INIT", "a0"])? && is_too_large(&["ED.ARCHIVE", "LOAD", "0"])?);
+    assert!(!is_too_large(&["ED.RECOVER", "a0"])?);
+    Ok(())
 }
