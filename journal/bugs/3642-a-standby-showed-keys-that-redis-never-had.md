@@ -25,4 +25,6 @@ If the source forbids `MEMORY USAGE`, every key counts as small.
 **What one command does not cover.** Expiries are read just after the contents, so until the next round they may be of a later version. If a hash has fields that expire, one that is deleted between the two reads is taken to have expired.
 Redis does not replicate every read by a group, so a stream that is read in steps may mix two counts of deliveries. The cut-over's last round reads a source that nobody writes to, and has none of these.
 
+The limit of 64 MiB [was a mistake](3644-an-import-made-redis-evict-keys.md), and [the gap for fields that expire](3647-a-standby-lacked-a-field-that-expires.md) is closed.
+
 **The tests** are in `import/busy_keys.rs`. A proxy changes the key before each of the import's commands.

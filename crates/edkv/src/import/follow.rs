@@ -25,6 +25,7 @@ use super::source::Source;
 use super::stopping::Servers;
 use super::target::{NoRoom, Rejected, Target};
 use super::value::{Server, Type, Value};
+use super::whole::TOO_BUSY;
 use super::{
     Fault, MAX_CLOCK_SKEW_MS, OTHER_DATABASE, Policy, check_clocks, check_not_split, describe, other_databases,
     progress_bar, quote,
@@ -138,9 +139,10 @@ impl<'a> Follower<'a> {
             let source = { attached }.source;
             let mut said = String::new();
             attached = loop {
-                if self.undo.is_some() || is_final(&doubt) {
-                    let undo = self.undo.map_or(String::new(), |undo| format!(". The source may be stopped. {undo}"));
-                    bail!("{doubt:#}{undo}");
+                if let Some(undo) = self.undo {
+                    bail!("{doubt:#}. The source may be stopped. {undo}");
+                } else if is_final(&doubt) {
+                    return Err(doubt);
                 }
                 let why = format!("{doubt:#}");
                 if why != said {
@@ -164,10 +166,12 @@ impl<'a> Follower<'a> {
         // A recovered shard takes no writes until the operator has said what it is.
         Access::to(&self.target.client, self.policy).await?;
         let source = old.rediscover().await?;
+        // Attaching takes seconds, in which the application adds keys.
+        ensure!(!source.has_restarted_empty_since(old), RestartedEmpty);
         check_clocks(&source, &self.target.client, RETRY_AFTER * 5).await?;
         self.shard_count = self.target.client.count_shards().await?;
         let attached = Attached::to(&source, self.policy.pattern()).await?;
-        ensure!(!attached.source.has_restarted_empty_since(old), Dismissed(RESTARTED_EMPTY));
+        ensure!(!attached.source.has_restarted_empty_since(old), RestartedEmpty);
         Ok(attached)
     }
 
@@ -184,9 +188,9 @@ impl<'a> Follower<'a> {
         self.round(attached, Writers::Running).await?;
         self.answered = self.entry.request().await?;
         self.entry.set(Stage::Following, None).await?;
-        eprintln!("Following the source. `edkv promote --stop-source` cuts over.");
+        eprintln!("Following the source. `edkv promote --stop-source` cuts over.{}", self.describe_busy_keys());
         let (status, mut printed_at, mut whole_at) = (ProgressBar::new_spinner(), Instant::now(), Instant::now());
-        let (mut named, mut checked_at) = (BTreeSet::new(), Instant::now());
+        let (mut named, mut named_as_busy, mut checked_at) = (BTreeSet::new(), BTreeSet::new(), Instant::now());
         loop {
             let began = Instant::now();
             let count = self.round(attached, Writers::Running).await?;
@@ -199,9 +203,10 @@ impl<'a> Follower<'a> {
             let lag = whole_at.elapsed().as_millis();
             whole_at = if count.is_some() { began } else { whole_at };
             let line = format!(
-                "Lag {lag} ms, {} keys in the last round, {} not taken.",
+                "Lag {lag} ms, {} keys in the last round, {} not taken.{}",
                 count.unwrap_or(0),
-                self.skipped.len()
+                self.skipped.len(),
+                self.describe_busy_keys()
             );
             if status.is_hidden() && printed_at.elapsed() >= PRINT_EVERY {
                 eprintln!("{line}");
@@ -213,6 +218,9 @@ impl<'a> Follower<'a> {
                     status.suspend(|| eprintln!("warning: {} is not taken: {why}", quote(&key)));
                 }
             }
+            for key in self.busy_keys().filter(|&key| named_as_busy.insert(key.clone())) {
+                status.suspend(|| eprintln!("warning: {} is not copied yet: {TOO_BUSY}", quote(key)));
+            }
             if let Some(request) = self.entry.request().await?.filter(|&it| Some(it) != self.answered) {
                 status.finish_and_clear();
                 self.answered = Some(request);
@@ -223,6 +231,19 @@ impl<'a> Follower<'a> {
             }
             sleep_until(began + ROUND_EVERY).await;
         }
+    }
+
+    /// The keys of which the last round could not read one version.
+    fn busy_keys(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.skipped.iter().filter(|(_, why)| *why == TOO_BUSY).map(|(key, _)| key)
+    }
+
+    /// A further sentence for a line of status, if there are such keys.
+    fn describe_busy_keys(&self) -> String {
+        self.busy_keys().next().map_or(String::new(), |key| {
+            let (count, key) = (self.busy_keys().count(), quote(&key[..key.len().min(100)]));
+            format!(" Until the cut-over, {count} busy keys may be old or missing, such as {key}.")
+        })
     }
 
     fn pass<'p>(&'p self, attached: &'p Attached, mode: Mode, writers: Writers, shards: &BTreeSet<u32>) -> Pass<'p> {
@@ -431,8 +452,10 @@ impl<'a> Follower<'a> {
     }
 }
 
-const RESTARTED_EMPTY: &str = "the source has restarted without its keys, so edkv may have the only copy. `edkv promote \
-                               --force` goes on with that copy, and another import would delete it";
+#[derive(Debug, thiserror::Error)]
+#[error("the source has restarted without its keys, so edkv may have the only copy")]
+pub(super) struct RestartedEmpty;
+
 const STILL_WRITTEN: &str = "the source's keys are still being written. Stop the writers, or give --stop-source";
 
 #[derive(Debug, thiserror::Error)]
@@ -453,5 +476,5 @@ async fn check_no_writes_since(attached: &mut Attached, writes: u64) -> Result<(
 /// Whether another pass would fail in the same way.
 fn is_final(error: &anyhow::Error) -> bool {
     let is_rejected = error.is::<Rejected>() || matches!(error.downcast_ref(), Some(Error::Rejected(_)));
-    is_rejected || error.is::<Dismissed>() || error.is::<NoRoom>()
+    is_rejected || error.is::<Dismissed>() || error.is::<RestartedEmpty>() || error.is::<NoRoom>()
 }

@@ -43,7 +43,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use self::access::Access;
-use self::follow::{Attached, Follower};
+use self::follow::{Attached, Follower, RestartedEmpty};
 use self::histories::Histories;
 use self::note::Entry;
 use self::pass::{Findings, Mode, Pass};
@@ -173,8 +173,13 @@ pub(crate) fn run(mut args: Args) -> Result<ExitCode> {
             attached = Some(outcome.map_err(failure(advice))?);
         }
         access.warning().inspect(|warning| eprintln!("warning: {warning}"));
-        let advice = "The import is incomplete. Remove the cause, and run the same command again.";
-        copy(&args, (&source, attached), (&target, entry), access).await.map_err(failure(advice))
+        copy(&args, (&source, attached), (&target, entry), access).await.map_err(|error| {
+            let advice = match error.is::<RestartedEmpty>() {
+                true => "`edkv promote --force` goes on with edkv's copy. Another import would delete it.",
+                false => "The import is incomplete. Remove the cause, and run the same command again.",
+            };
+            failure(advice)(error)
+        })
     })
 }
 

@@ -24,10 +24,8 @@ const BYTES_IN_FLIGHT: usize = 4 * MAX_VALUE_BYTES;
 /// How many steps of a scan are being copied at a time, so that the source, this process and edkv all work at once.
 const STEPS_IN_FLIGHT: usize = 4;
 
-/// While the source is followed, the largest key that a pass reads with [one command](whole), and (below) that a round does.
-/// That holds Redis up, so a pass tries steps first. A round's keys are busy, and steps might never succeed.
-const WHOLE_IN_A_PASS: usize = 1 << 20;
-const WHOLE_IN_A_ROUND: usize = 64 << 20;
+/// How many times a reply with a [whole] key counts among the bytes in flight. A read in steps holds less of the source's memory.
+const WEIGHT_OF_WHOLE: usize = 4;
 
 /// What a pass expects of its keys.
 #[derive(Clone, Copy, PartialEq)]
@@ -254,16 +252,15 @@ impl Pass<'_> {
         changes.has_by_now(key, self.source.owner_of(key), from).await
     }
 
-    /// Reads a key of about `size` bytes from the source.
-    async fn read(&self, from: &Pipeline, key: &[u8], of_type: Type, size: usize) -> Result<Option<Value>, Fault> {
-        let limit = if self.mode == Mode::Changed { WHOLE_IN_A_ROUND } else { WHOLE_IN_A_PASS };
-        if self.policy.follow && (size <= limit || of_type == Type::String) {
+    /// Reads a key from the source, with one command if `is_small`.
+    async fn read(&self, from: &Pipeline, key: &[u8], of_type: Type, is_small: bool) -> Result<Option<Value>, Fault> {
+        if is_small {
             let copy_again = || self.changes.inspect(|changes| changes.put_back([key.to_vec()])).is_some();
             return whole::read(from, key, of_type, copy_again).await;
         }
         let value = Value::read(from, key, of_type).await?;
-        match self.has_changed(from, key).await? {
-            true => Err(Fault::Skipped("it is large, and has changed while it was read".to_owned())),
+        match of_type != Type::String && self.has_changed(from, key).await? {
+            true => Err(Fault::Skipped(whole::TOO_BUSY.to_owned())),
             false => Ok(value),
         }
     }
@@ -278,9 +275,11 @@ impl Pass<'_> {
             return Err(Fault::Skipped("edkv uses such names for its change feed".to_owned()));
         }
         let size = from.size(key, of_type).await?;
-        let reserved = memory.acquire_many(size.min(BYTES_IN_FLIGHT) as u32).await;
+        let reply = if self.policy.follow { whole::size_if_small(from, key, of_type, size).await? } else { None };
+        let weight = reply.map_or(size, |bytes| WEIGHT_OF_WHOLE * bytes);
+        let reserved = memory.acquire_many(weight.min(BYTES_IN_FLIGHT) as u32).await;
         let _reserved = reserved.context("the semaphore is never closed")?;
-        let Some(value) = self.read(from, key, of_type, size).await? else { return Ok(Outcome::Gone) };
+        let Some(value) = self.read(from, key, of_type, reply.is_some()).await? else { return Ok(Outcome::Gone) };
         value.check_limits()?;
         if self.policy.follow && matches!(&value.contents, Contents::Stream(stream) if stream.has_groups()) {
             self.findings(self.target.client.shard_of(key), |findings| findings.with_groups.push(key.into()));

@@ -239,7 +239,7 @@ async fn exchange(mut connection: Connection, mut queue: mpsc::UnboundedReceiver
 }
 
 /// About how many bytes `reply` took.
-fn wire_size(reply: &Reply) -> usize {
+pub(super) fn wire_size(reply: &Reply) -> usize {
     const FRAMING: usize = 8;
     let items = reply.as_array().unwrap_or_default();
     FRAMING + reply.as_bytes().map_or(0, <[u8]>::len) + items.iter().map(wire_size).sum::<usize>()

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use edkv_client::{Authorities, Connection, Connector, Credentials, Password, Reply};
@@ -79,8 +80,10 @@ pub(super) struct Master {
     state: String,
     pub(super) replication_id: String,
     run_id: String,
-    /// Whether the master has no keys, or none from before its process began.
-    has_begun_empty: bool,
+    /// Whether the master has keys from before its process began. `None` if its `INFO` does not tell.
+    has_loaded: Option<bool>,
+    /// How many keys all its databases had at the last look.
+    last_key_count: AtomicU64,
     /// The master's counters when the import began.
     activity: Activity,
     /// The number of keys in each database that is not empty.
@@ -190,9 +193,13 @@ impl Source {
 
     /// Whether a master of `earlier` has since restarted, and come back without its keys.
     pub(super) fn has_restarted_empty_since(&self, earlier: &Self) -> bool {
-        let has_restarted =
-            |it: &Master| earlier.masters.iter().any(|old| old.address == it.address && old.run_id != it.run_id);
-        self.masters.iter().any(|master| master.has_begun_empty && has_restarted(master))
+        let has_lost_keys = |new: &Master, old: &Master| {
+            let [now, before] = [new, old].map(|it| it.last_key_count.load(Relaxed));
+            let has_restarted = old.address == new.address && old.run_id != new.run_id;
+            // The application writes at once, so a few keys prove nothing.
+            has_restarted && !new.has_loaded.unwrap_or(now >= before.div_ceil(2))
+        };
+        self.masters.iter().any(|new| earlier.masters.iter().any(|old| has_lost_keys(new, old)))
     }
 
     /// The index of the master that would hold `key`.
@@ -272,6 +279,7 @@ impl Master {
         let read = async {
             let info = ask_text(connection, &["INFO", "all"]).await?;
             self.check_info(connection, &info).await?;
+            self.last_key_count.store(info.lines().filter_map(database).map(|(_, keys)| keys).sum(), Relaxed);
             offset_in(&info)
         };
         let offset = timeout(SILENCE_LIMIT, read).await.unwrap_or_else(|_| Err(anyhow!("it does not answer")));
@@ -403,10 +411,6 @@ async fn describe(connection: &mut Connection, address: &str) -> Result<Master> 
     // This comes first, so that the counters include a command that little else sends, and a reset of them shows.
     let clock_offset_ms = time_ms(&ask(connection, &["TIME"]).await?)? - super::unix_ms();
     let info = ask_text(connection, &["INFO", "all"]).await?;
-    let database = |line: &str| {
-        let (db, rest) = line.strip_prefix("db")?.split_once(":keys=")?;
-        Some((db.parse().ok()?, rest.split(',').next()?.parse().ok()?))
-    };
     let mut has = async |command: &str| {
         // Without arguments, a command that exists complains about their number.
         let reply = connection.call(&[command]).await?;
@@ -420,19 +424,30 @@ async fn describe(connection: &mut Connection, address: &str) -> Result<Master> 
         None => info.lines().filter_map(database).collect(),
     };
     let replication_id = field(&info, "master_replid").unwrap_or_default().to_owned();
-    // The count leaves out the commands of an append-only file.
-    let has_loaded = field(&info, "rdb_last_load_keys_loaded") != Some("0") || field(&info, "aof_enabled") == Some("1");
+    let has_loaded = match field(&info, "rdb_last_load_keys_loaded") {
+        _ if databases.is_empty() => Some(false),
+        // The count leaves out the commands of an append-only file.
+        Some("0") if field(&info, "aof_enabled") == Some("1") => None,
+        count => count.map(|count| count != "0"),
+    };
     Ok(Master {
         address: address.to_owned(),
         features,
         state,
         replication_id,
         run_id: field(&info, "run_id").unwrap_or_default().to_owned(),
-        has_begun_empty: databases.is_empty() || !has_loaded,
+        has_loaded,
+        last_key_count: AtomicU64::new(databases.values().sum()),
         activity,
         databases,
         clock_offset_ms,
     })
+}
+
+/// The number of a database and how many keys it has, from a line of `INFO`.
+fn database(line: &str) -> Option<(u32, u64)> {
+    let (db, rest) = line.strip_prefix("db")?.split_once(":keys=")?;
+    Some((db.parse().ok()?, rest.split(',').next()?.parse().ok()?))
 }
 
 /// The master's state and its counters.

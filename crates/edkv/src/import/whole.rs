@@ -1,26 +1,72 @@
 //! Reads a key of a Redis with one command, so that the contents are those of one moment, however busy the key is.
 //!
-//! Redis serves nobody else meanwhile, so [large keys](super::pass) are read in steps instead.
+//! Redis serves nobody else meanwhile, and the reply counts towards its `maxmemory` and its limits on output buffers. So large
+//! keys are [read in steps](super::pass) instead.
 
 use std::collections::BTreeMap;
 
 use anyhow::Context;
 use edkv_client::Reply;
 
-use super::pipeline::Pipeline;
+use super::pipeline::{Pipeline, wire_size};
 use super::stream::Stream;
-use super::value::{Collection, Contents, Elements, NO_SUCH_KEY, Server, Type, Value, read_element_expiries, strings};
+use super::value::{
+    Collection, Contents, Elements, NO_SUCH_KEY, Server, Type, Value, integer, read_element_expiries, strings,
+};
 use super::{Fault, unix_ms};
+
+/// The largest reply to ask for, which is that of a few steps.
+const MOST_BYTES: usize = 1 << 20;
+/// A collection that takes no more of the source's memory fits one step, unless it is a stream.
+const TINY: usize = 8 << 10;
+/// The most that a reply adds to an element, which Redis may have packed into a byte or two.
+const FRAMING: usize = 32;
+/// The size assumed for an element, if the source does not allow `MEMORY USAGE`.
+const UNKNOWN_ELEMENT: usize = 8 << 10;
+
+/// Why a key is left to the next round.
+pub(super) const TOO_BUSY: &str = "it has changed while it was read";
+
+/// About how many bytes the reply to [`read`] would have, if the key is a collection for which those are few enough.
+/// `rough_size` is from [`Pipeline::size`], which looks at only five elements.
+pub(super) async fn size_if_small(
+    from: &Pipeline,
+    key: &[u8],
+    of_type: Type,
+    rough_size: usize,
+) -> Result<Option<usize>, Fault> {
+    let (counter, each) = match of_type {
+        Type::String => return Ok(None),
+        // Redis stores the names of the fields once for many entries, and a reply repeats them.
+        Type::Stream => ("XLEN", wire_size(&from.call("XREVRANGE", key, &[b"+", b"-", b"COUNT", b"1"]).await?)),
+        _ if rough_size <= TINY => return Ok(Some(rough_size)),
+        Type::List => ("LLEN", FRAMING),
+        Type::Collection(Collection::Hash) => ("HLEN", FRAMING),
+        Type::Collection(Collection::Set) => ("SCARD", FRAMING),
+        Type::Collection(Collection::SortedSet) => ("ZCARD", FRAMING),
+    };
+    let count = integer(&from.call(counter, key, &[]).await?)? as usize;
+    let added = count.saturating_mul(each);
+    if added.max(rough_size) > MOST_BYTES {
+        return Ok(None);
+    }
+    let stored = match from.call("MEMORY", b"USAGE", &[key, b"SAMPLES", b"0"]).await {
+        Err(Fault::Skipped(_)) => count.saturating_mul(UNKNOWN_ELEMENT),
+        stored => stored?.as_int().unwrap_or(0),
+    };
+    Ok(Some(stored.saturating_add(added)).filter(|&bytes| bytes <= MOST_BYTES))
+}
 
 /// Returns `None` if the key has gone.
 ///
 /// The expiries of a hash's fields take further commands, and a field that has gone by then may have expired or been deleted.
-/// Leaving out a deleted one would mix two versions. So if no other field expires, it stays if `may_keep_gone_fields` agrees.
+/// Leaving out a deleted one would mix two versions. So `copy_again` is asked to have the key read again. If it agrees, the
+/// field stays, unless others expire: its own expiry is unknown, so this read then fails.
 pub(super) async fn read(
     from: &Pipeline,
     key: &[u8],
     of_type: Type,
-    may_keep_gone_fields: impl FnOnce() -> bool,
+    copy_again: impl FnOnce() -> bool,
 ) -> Result<Option<Value>, Fault> {
     let mut element_expiries = BTreeMap::new();
     let contents = match of_type {
@@ -31,8 +77,10 @@ pub(super) async fn read(
             if collection == Collection::Hash && from.has_field_expiries() {
                 let mut left = elements.clone();
                 element_expiries = read_element_expiries(from, key, collection, &mut left).await?;
-                if left.len() < elements.len() && !(element_expiries.is_empty() && may_keep_gone_fields()) {
+                if left.len() == elements.len() || !copy_again() {
                     elements = left;
+                } else if !element_expiries.is_empty() {
+                    return Err(Fault::Skipped(TOO_BUSY.to_owned()));
                 }
             }
             Contents::Collection(collection, elements)

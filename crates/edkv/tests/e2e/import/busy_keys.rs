@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Connection, PATIENCE, wait_until};
 use edkv_wire::resp::{Reply, RequestParser};
 
-use super::following::{CUT_OVER, FOLLOWING, NO_DELAY, newest_redis, wait_until_it_says};
-use super::redis::Redis;
+use super::following::{CUT_OVER, FOLLOWING, NO_DELAY, follow, newest_redis, wait_until_it_says};
+use super::redis::{Redis, VALKEY};
 use super::{Import, standby};
 use crate::backups::backup_and_inspect::edkv;
 use crate::support::{Router, bulk, single};
@@ -38,10 +38,12 @@ const ADVANCE: &str = "
             redis.call('xack', 'busy stream', 'billing', old .. '-1')
         end
     end";
+/// Too large for one reply, so no read of it succeeds until the cut-over.
+const LARGE: &str = "busy large list";
 /// The commands that show those numbers.
 const READS: [&[&str]; 7] = [
     &["LRANGE", "busy list", "0", "-1"],
-    &["LRANGE", "busy large list", "0", "-1"],
+    &["LRANGE", LARGE, "0", "-1"],
     &["SMEMBERS", "busy set"],
     &["HKEYS", "busy hash"],
     &["ZRANGE", "busy zset", "0", "-1"],
@@ -111,11 +113,16 @@ fn a_standby_keeps_up_with_busy_keys_and_shows_only_versions_that_redis_had() ->
             ensure!(first.is_some() || seen.is_empty(), "{read:?} finds nothing any more");
             seen.extend(first);
         }
-        Ok(versions.iter().all(|seen| seen.len() >= 3))
+        Ok(READS.iter().zip(&versions).all(|(read, seen)| read[1] == LARGE || seen.len() >= 3))
     };
     // A wait would outlast an error.
-    wait_until("three versions of each key", || Ok(look().unwrap_or_else(|error: anyhow::Error| panic!("{error:#}"))))?;
-    wait_until_it_says(&import, FOLLOWING, 1)?;
+    wait_until("three versions of each small key", || {
+        Ok(look().unwrap_or_else(|error: anyhow::Error| panic!("{error:#}")))
+    })?;
+    wait_until_it_says(&import, &format!("\"{LARGE}\" is not copied yet"), 1)?;
+    let said = import.stderr()?;
+    assert!(said.lines().any(|line| line.starts_with(FOLLOWING) && line.contains(LARGE)), "{said}");
+    look()?;
     edkv(&cluster, &CUT_OVER, "", 0)?;
     import.expect(0)?;
     redis.check_copied(&cluster, &[])
@@ -139,4 +146,50 @@ fn a_key_whose_type_changes_under_each_read_keeps_its_older_copy() -> Result<()>
     wait_until("three rounds", || Ok(redis.call(&["INCRBY", "reads", "0"])?.as_int::<u64>() > Some(3)))?;
     assert_eq!(Router::new(&cluster).call(&["GET", "trip"])?, bulk("old"));
     Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_hash_that_loses_a_field_before_its_expiries_are_read_keeps_its_older_copy() -> Result<()> {
+    const SWAP: &str = "if redis.call('exists', 'swaps') == 1 then local n = redis.call('incr', 'swaps') \
+        redis.call('hsetex', 'cab', 'ex', 9000, 'fields', 1, n, 'new') redis.call('hdel', 'cab', n - 1) end";
+    let cluster = standby(single())?;
+    let redis = Redis::single(&cluster, VALKEY, &NO_DELAY)?;
+    redis.call(&["HSETEX", "cab", "EX", "9000", "FIELDS", "2", "driver", "ann", "0", "old"])?;
+    let swap: Meddler = |words| matches!(words, [b"HPEXPIRETIME", b"cab", ..]).then_some(&["EVAL", SWAP, "0"]);
+    let import = follow_through(swap, &cluster, &redis)?;
+    wait_until_it_says(&import, FOLLOWING, 1)?;
+    redis.call(&["SET", "swaps", "0"])?;
+    redis.servers[0].call(&["EVAL", SWAP, "0"])?;
+    wait_until(
+        "three rounds",
+        || Ok(redis.call(&["GET", "swaps"])?.as_str().context("no count")?.parse::<u64>()? > 3),
+    )?;
+    assert_eq!(Router::new(&cluster).call(&["HLEN", "cab"])?, Reply::Int(2));
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn following_asks_redis_for_no_large_reply() -> Result<()> {
+    let cluster = standby(single())?;
+    let redis = Redis::single(&cluster, &newest_redis(), &NO_DELAY)?;
+    let limit_replies = |to| redis.servers[0].call(&["CONFIG", "SET", "client-output-buffer-limit", to]);
+    let long = "x".repeat(2000);
+    // The stream takes little memory, since its entries share the name of their field.
+    let add = |n: u32| {
+        redis.call(&["HSET", "cabs", &n.to_string(), &long]).and(redis.call(&["XADD", "events", "*", &long, "1"]))
+    };
+    (0..2000).try_for_each(|n| add(n).map(drop))?;
+    redis.servers[0].call(&["XGROUP", "CREATE", "events", "billing", "$"])?;
+    limit_replies("normal 2mb 0 0")?;
+    let (import, mut router) = (follow(&cluster, &redis, &[])?, Router::new(&cluster));
+    add(2000)?;
+    for count in [["HLEN", "cabs"], ["XLEN", "events"]] {
+        wait_until("the change", || Ok(router.call(&count)? == Reply::Int(2001)))?;
+    }
+    edkv(&cluster, &CUT_OVER, "", 0)?;
+    assert!(!import.expect(0)?.stderr.contains("Another pass"));
+    limit_replies("normal 0 0 0")?;
+    redis.check_copied(&cluster, &[])
 }

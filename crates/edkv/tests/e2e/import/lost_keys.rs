@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use edkv_lab::{Cluster, Node, Options, Threads, wait_for};
+use edkv_lab::{Cluster, Node, Options, Threads, wait_for, wait_until};
 use edkv_wire::META_GROUP;
 
-use super::following::{CUT_OVER, NO_DELAY, follow, lone, newest_redis};
+use super::following::{CUT_OVER, FOLLOWING, NO_DELAY, follow, lone, newest_redis};
 use super::redis::Redis;
 use super::{key_count, standby};
 use crate::backups::backup_and_inspect::edkv;
-use crate::recovery::lost_majorities::start_listening;
-use crate::support::{single, small};
+use crate::recovery::lost_majorities::{lose_majority, start_listening};
+use crate::support::{Router, bulk, single, small};
 
 /// A shard, and two of its nodes without which shard 0 and the meta group go on. The import talks to shard 0 all the time.
 fn remote_majority(cluster: &Cluster) -> Option<(u32, [&Node; 2])> {
@@ -48,6 +48,10 @@ fn a_shard_that_is_recovered_under_an_import_gets_its_keys_again_before_a_cutove
 #[test]
 #[ignore = "cargo xtask compat"]
 fn a_redis_that_restarts_without_its_keys_ends_the_import_and_leaves_the_copy() -> Result<()> {
+    ["no", "yes"].into_iter().try_for_each(|is_on| restart_empty(&[NO_DELAY, ["--appendonly", is_on]].concat()))
+}
+
+fn restart_empty(flags: &[&str]) -> Result<()> {
     let cluster = standby(single())?;
     let redis = lone(&cluster, &newest_redis())?;
     let (import, count) = (follow(&cluster, &redis, &[])?, redis.keys()?.len());
@@ -55,10 +59,53 @@ fn a_redis_that_restarts_without_its_keys_ends_the_import_and_leaves_the_copy() 
     import.while_paused(|| {
         drop(redis);
         // The application writes at once, so the import never sees an empty source.
-        restarted.insert(Redis::single(&cluster, &newest_redis(), &NO_DELAY)?).call(&["SET", "fare", "paid"]).map(drop)
+        restarted.insert(Redis::single(&cluster, &newest_redis(), flags)?).call(&["SET", "fare", "paid"]).map(drop)
     })?;
-    import.expect(1)?.says("restarted without its keys");
+    let ended = import.expect(1)?;
+    ended.says("restarted without its keys");
+    assert!(!ended.stderr.contains("run the same command again"), "{}", ended.stderr);
     edkv(&cluster, &["promote", "--force", "--timeout=60s"], "", 0)?;
     assert_eq!(key_count(&cluster)?, count);
     Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the only copy is deleted")]
+fn a_redis_that_restarts_empty_and_fills_at_once_leaves_the_copy() {
+    let is_kept = || -> Result<bool> {
+        let cluster = standby(single())?;
+        let start_with = |key| {
+            let redis = Redis::single(&cluster, &newest_redis(), &[NO_DELAY, ["--appendonly", "yes"]].concat())?;
+            redis.call(&["SET", key, "paid"]).map(|_| redis)
+        };
+        let redis = start_with("fare")?;
+        let (mut import, mut restarted) = (follow(&cluster, &redis, &[])?, None);
+        import.while_paused(|| {
+            drop(redis);
+            std::fs::remove_dir_all(cluster.dir().join("appendonlydir"))?;
+            start_with("tip").map(|redis| restarted = Some(redis))
+        })?;
+        wait_until("a pass", || Ok(!import.is_running()? || import.stderr()?.matches(FOLLOWING).count() > 1))?;
+        Ok(Router::new(&cluster).call(&["GET", "fare"])? == bulk("paid"))
+    };
+    assert!(is_kept().unwrap(), "known issue: the only copy is deleted");
+}
+
+/// Shard 0 has the only note of unfinished imports.
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the import is forgotten")]
+fn a_recovery_of_shard_0_lets_no_unfinished_import_be_promoted() {
+    let is_promoted = || -> Result<bool> {
+        let cluster = standby(Options { shards: 1, ..small() })?;
+        drop(follow(&cluster, &lone(&cluster, &newest_redis())?, &[])?);
+        lose_majority(&cluster)?;
+        wait_for("a recovery", || {
+            edkv(&cluster, &["recover", "--yes", "--empty", "--shard=0", "--timeout=60s"], "", 0)
+        })?;
+        edkv(&cluster, &["follow", "--timeout=60s"], "", 0)?;
+        Ok(cluster.tool(&["promote", "--timeout=60s"])?.output()?.status.success())
+    };
+    assert!(!is_promoted().unwrap(), "known issue: the import is forgotten");
 }
