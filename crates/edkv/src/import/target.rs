@@ -103,7 +103,9 @@ impl Target {
         let deadline = Instant::now() + ROOM_COMES_WITHIN;
         loop {
             match self.client.command(name, key, rest).await {
-                Err(error) if lacks_room(&error) && self.has_deleted.get() && Instant::now() < deadline => {
+                Err(error) if lacks_room(&error) && self.has_deleted.get() => {
+                    // Once one command has waited in vain, those behind it must not each wait as long again.
+                    self.has_deleted.set(Instant::now() < deadline);
                     tokio::time::sleep(ASK_FOR_ROOM_EVERY).await;
                 }
                 outcome => return Ok(outcome?.value),
