@@ -696,3 +696,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3663 [Idle consumers broke `XPENDING` and `XINFO CONSUMERS`](3663-idle-consumers-broke-xpending.md): partly open.
 - 3664 [A stream from Redis 6 was never imported](3664-a-stream-from-redis-6-was-never-imported.md)
 - 3665 [`edkv feed --json` dropped a field, and `edkv inspect` missed damage](3665-feed-and-inspect-left-things-out.md): partly open.
+- 3644 [An import made Redis evict keys](3644-an-import-made-redis-evict-keys.md)
+- 3645 [Every named user could send a chunk](3645-every-named-user-could-send-a-chunk.md)
+- 3646 [An empty append-only file passed the guard](3646-an-empty-append-only-file-passed-the-guard.md)
+- 3647 [A standby lacked a field that expires](3647-a-standby-lacked-a-field-that-expires.md)
+- 3648 [A recovery of shard 0 forgets an import](3648-a-recovery-of-shard-0-forgets-an-import.md): open.
+- 3649 [An import waited for room again and again](3649-an-import-waited-for-room-again-and-again.md)
