@@ -12,6 +12,8 @@
 
 A second tester then found that a transaction which took 1.6 s to send could never commit, since each try spent its budget on its own upload. So a piece keeps the clock only if the socket has not been empty since the last. The test is `the_time_that_a_client_takes_to_send_a_transaction_is_not_of_its_budget`.
 
+**Still open.** A third tester showed that this lets the double count back in if a pipeline takes a second to arrive, and its writes come first. The fix to try restarts the clock only while no write has been applied.
+
 **Cost.** Such a pipeline of go-redis now ends in `ERR CLUSTERDOWN` after 2.55 s, even if the program has set a longer timeout, and its writes are sent back after 3 s. `ED.HOLD` lengthens the budget.
 
 **Tests.** `the_brief_waits_of_a_pipeline_do_not_add_up_to_its_timeout` and `the_pieces_of_a_pipeline_share_its_budget`.

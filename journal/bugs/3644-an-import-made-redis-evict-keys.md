@@ -14,3 +14,6 @@ Every other collection is read in steps, and dropped if it has changed meanwhile
 The cut-over's estimate of its time includes reading such a key, but not writing it. It may therefore stop the writers for all of `--timeout`, and then fail.
 
 **The test** is `following_asks_redis_for_no_large_reply`. The test of busy keys had required fresh copies of a list of 1.8 MB that changes before every command. It now requires that the list is named, never mixed, and copied by the cut-over.
+
+**A third tester** found two keys that still passed for small: a list that Redis had compressed, and a stream whose last entry was short. The estimate now also looks at a list's middle element, and a stream's first entry. It stays an estimate, and a known issue says so.
+The test is `a_compressed_list_and_a_stream_with_a_short_end_are_not_taken_for_small`. That tester also judged the changed `a_standby_keeps_up_with_busy_keys…` looser: its large list may now be missing until the cut-over.

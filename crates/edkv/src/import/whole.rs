@@ -38,7 +38,11 @@ pub(super) async fn size_if_small(
     let (counter, each) = match of_type {
         Type::String => return Ok(None),
         // Redis stores the names of the fields once for many entries, and a reply repeats them.
-        Type::Stream => ("XLEN", wire_size(&from.call("XREVRANGE", key, &[b"+", b"-", b"COUNT", b"1"]).await?)),
+        Type::Stream => {
+            let first = from.call("XRANGE", key, &[b"-", b"+", b"COUNT", b"1"]).await?;
+            let last = from.call("XREVRANGE", key, &[b"+", b"-", b"COUNT", b"1"]).await?;
+            ("XLEN", wire_size(&first).max(wire_size(&last)))
+        }
         _ if rough_size <= TINY => return Ok(Some(rough_size)),
         Type::List => ("LLEN", FRAMING),
         Type::Collection(Collection::Hash) => ("HLEN", FRAMING),
@@ -49,6 +53,13 @@ pub(super) async fn size_if_small(
     let added = count.saturating_mul(each);
     if added.max(rough_size) > MOST_BYTES {
         return Ok(None);
+    }
+    // Redis may compress all of a list but its ends, and `MEMORY USAGE` then says little of the reply.
+    if of_type == Type::List {
+        let middle = from.call("LINDEX", key, &[(count / 2).to_string().as_bytes()]).await?;
+        if count.saturating_mul(wire_size(&middle)) > MOST_BYTES {
+            return Ok(None);
+        }
     }
     let stored = match from.call("MEMORY", b"USAGE", &[key, b"SAMPLES", b"0"]).await {
         Err(Fault::Skipped(_)) => count.saturating_mul(UNKNOWN_ELEMENT),

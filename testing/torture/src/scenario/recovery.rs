@@ -100,10 +100,9 @@ pub(super) fn restore(harness: &mut Harness) -> Result<()> {
     let everyone: Vec<&Node> = harness.nodes().iter().collect();
     for victims in [&everyone[..1], &everyone[..]] {
         // The first node keeps its disk, which in the first round still holds the puts made after the backup.
-        for node in &everyone[1..] {
-            harness.kill(node)?;
-            node.wipe_disk().and_then(|()| node.start())?;
-        }
+        // The others are all down before any starts, or the first might be rebuilt in time to keep a quorum.
+        everyone[1..].iter().try_for_each(|node| harness.kill(node))?;
+        everyone[1..].iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
         wait_for("the nodes to listen", || everyone.iter().try_for_each(|node| node.status().map(drop)))?;
         interrupt(harness, &restore, victims)?;
         finish(cluster, &restore)?;

@@ -193,3 +193,22 @@ fn following_asks_redis_for_no_large_reply() -> Result<()> {
     limit_replies("normal 0 0 0")?;
     redis.check_copied(&cluster, &[])
 }
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_compressed_list_and_a_stream_with_a_short_end_are_not_taken_for_small() -> Result<()> {
+    let cluster = standby(single())?;
+    let redis = Redis::single(&cluster, &newest_redis(), &[NO_DELAY, ["--list-compress-depth", "1"]].concat())?;
+    let limit_replies = |to| redis.servers[0].call(&["CONFIG", "SET", "client-output-buffer-limit", to]);
+    let long = "x".repeat(2000);
+    for _ in 0..2000 {
+        redis.call(&["RPUSH", "jobs", &long]).and(redis.call(&["XADD", "events", "*", &long, "1"]))?;
+    }
+    redis.call(&["XADD", "events", "*", "ping", "1"])?;
+    limit_replies("normal 2mb 0 0")?;
+    let import = follow(&cluster, &redis, &[])?;
+    edkv(&cluster, &CUT_OVER, "", 0)?;
+    assert!(!import.expect(0)?.stderr.contains("Another pass"));
+    limit_replies("normal 0 0 0")?;
+    redis.check_copied(&cluster, &[])
+}
