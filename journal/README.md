@@ -427,6 +427,7 @@ These four are running records, and are long.
 - 3445 [The old cases and the walls, on 0.2.0](3445-the-walls-on-0.2.0.md)
 - 3450 [The remaining targets, measured](3450-the-remaining-targets-measured.md)
 - 3599 [Sweeps before the release](3599-sweeps-before-the-release.md)
+- 3700 [The worst bugs' fixes, checked](3700-the-fixes-checked.md)
 
 ## Bugs
 

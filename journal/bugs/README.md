@@ -702,3 +702,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3647 [A standby lacked a field that expires](3647-a-standby-lacked-a-field-that-expires.md)
 - 3648 [A recovery of shard 0 forgets an import](3648-a-recovery-of-shard-0-forgets-an-import.md): open.
 - 3649 [An import waited for room again and again](3649-an-import-waited-for-room-again-and-again.md)
+- 3488 [A restore in torture kept a quorum](3488-a-restore-in-torture-kept-a-quorum.md): one detail is not explained.
