@@ -6,7 +6,7 @@ The pages from bugs/3480 to bugs/3665 have the fixes. This page has what they co
 
 ## The cost to the main job
 
-`8d84b748` and `ac691771` took turns on an idle AMD EPYC of 32 cores. The host took at most 0.01 cores. No request was missed, and no answer was wrong.
+`8d84b748` and `f15506bc` took turns on an idle AMD EPYC of 32 cores. The host took at most 0.01 cores. No request was missed, and no answer was wrong.
 
     edkv bench --start --data /dev/shm --warm-up 2s --duration 20s
 
