@@ -16,3 +16,7 @@
 **The fix.** All four are down before any starts. No limit, load or check has changed.
 
 **Not explained.** In each forced failure, two or more shards went on serving. In the first failure none did. So that one had the same step and symptom, but may have had another refusal.
+
+**Leads, from a second reading of the code.** None has been tried. `edkv recover` can refuse while nothing serves if admitting the empty nodes changes a half-rebuilt meta group (`Changed`), if that group looks quorate and cannot elect (`MetaGroupUnsettled`), or if every voter of a shard replies and none can win (`HasQuorum`). The last might be permanent.
+
+**What the scenario no longer covers** is a wipe that interrupts a rebuild. That needs a test with staggered wipes, after which every shard must serve or be recoverable.
