@@ -8,7 +8,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ed_raft::NodeId;
 use edkv_core::bootstrap::{self, Watchwords};
@@ -164,6 +164,7 @@ async fn follow_leaders(cluster: &'static Cluster) -> Infallible {
 
 /// Returns `None` if the disk is full. This blocks.
 fn load(options: &Options, context: &Context) -> Result<Option<Loaded>, Error> {
+    let began = Instant::now();
     let opened = open(options, context).and_then(|(log, recovered)| {
         load_small_files(options, context.host, &log, &recovered).map_err(edkv_log::Error::from)?;
         Ok((log, recovered))
@@ -179,7 +180,8 @@ fn load(options: &Options, context: &Context) -> Result<Option<Loaded>, Error> {
             opened.map_err(|error| Error::of_shard(context.host.cluster.placement().slots.shard_count(), error))?
         }
     };
-    let reconciler = replay(options, context, &log, &recovered)?;
+    let (opening, reconciler) = (began.elapsed(), replay(options, context, &log, &recovered)?);
+    tracing::info!("loaded the data in {:.1?}, of which opening the log took {opening:.1?}", began.elapsed());
     Ok(Some(Loaded { log, reconciler, is_blank: recovered.groups().next().is_none() }))
 }
 

@@ -180,6 +180,8 @@ pub(crate) async fn await_catch_up(host: LocalHost) {
             *replica = host.replicas.with_shard(group, look).unwrap_or(Returning { is_behind: false, ..*replica });
         }
     }
+    let (took, behind) = (clock::now().time - began, replicas.iter().filter(|it| it.is_behind).count());
+    tracing::info!(behind, "may lead again, after catching up for {took:.1?}");
     host.replicas.is_catching_up.store(false, Ordering::Relaxed);
 }
 
