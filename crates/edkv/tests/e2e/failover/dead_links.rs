@@ -83,9 +83,6 @@ fn a_connection_is_kept_while_its_peer_is_paused_and_while_one_frame_takes_secon
     let keys = || anyhow::Ok(cluster.node("c0").status()?.replicas[0].keys);
     assert_eq!(router.call(&["SET", "map", &"x".repeat(3 << 19)])?, ok());
     wait_until("the put to reach c0", || Ok(keys()? == 1))?;
-    cluster
-        .nodes()
-        .iter()
-        .for_each(|node| assert!(!node.log_tail().contains("a new one takes"), "{}", node.log_tail()));
+    cluster.nodes().iter().for_each(|node| assert!(!node.log().contains("a new one takes"), "{}", node.log_tail()));
     Ok(())
 }
