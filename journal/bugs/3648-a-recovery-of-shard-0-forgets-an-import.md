@@ -1,6 +1,6 @@
 # A recovery of shard 0 forgets an import
 
-2027-01-10. This bug is open.
+2027-01-10. It has since been [fixed](3750-a-promotion-took-a-recovered-standby-for-whole.md).
 
 **Found by** independent testing of [the fix for recovered shards](3641-a-cutover-missed-a-recovered-shard.md). Shard 0 was recovered from a replica that had been down since before the import began. After `edkv follow`, a plain `edkv promote` succeeded with 500 of 1,000 keys.
 

@@ -200,7 +200,7 @@ impl Switch {
                         tokio::time::sleep_until((began + crate::init::STREAM_IDS_AHEAD).into()).await;
                     }
                     if let Some(cutover) = &mut self.cutover {
-                        cutover.check(placement.settings.role).await?;
+                        cutover.check(&placement).await?;
                     }
                     self.submit(&op, &placement).await?;
                     deadline = Instant::now() + self.time_limit;

@@ -185,6 +185,7 @@ impl<'a> Follower<'a> {
     async fn follow(&mut self, attached: &mut Attached) -> Result<()> {
         let entry = self.entry;
         entry.unless_replaced(self.copy_everything(attached)).await?;
+        entry.vouch_for(&self.histories, self.policy).await?;
         self.round(attached, Writers::Running).await?;
         self.answered = self.entry.request().await?;
         self.entry.set(Stage::Following, None).await?;

@@ -1,5 +1,6 @@
 //! A sync makes keys durable only within their shard's history. A recovery begins another, which may lack any of them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -16,6 +17,11 @@ pub(super) struct Histories(Vec<u64>);
 impl Histories {
     pub(super) async fn of(target: &Target, shard_count: u32) -> Result<Self> {
         Ok(Self(try_join_all((0..shard_count).map(|shard| history_of(target, shard))).await?))
+    }
+
+    /// Those that are not `first`.
+    pub(super) fn other_than(&self, first: u64) -> BTreeSet<u64> {
+        self.0.iter().copied().filter(|&history| history != first).collect()
     }
 
     /// Fails unless every shard still has its history.

@@ -111,6 +111,11 @@ impl Policy {
     fn pattern(&self) -> &[u8] {
         self.pattern.as_bytes()
     }
+
+    /// Whether the matching keys become the source's, whatever they were.
+    fn mirrors(&self) -> bool {
+        self.replace && self.delete
+    }
 }
 
 /// What can go wrong with a key, by how much of the import it stops.
@@ -140,6 +145,7 @@ impl From<anyhow::Error> for Fault {
 
 #[derive(Default)]
 struct Summary {
+    histories: Histories,
     passes: u32,
     written: u64,
     verified: u64,
@@ -199,6 +205,7 @@ async fn copy(
     }
     let summary = entry.unless_replaced(run_passes(source, target, policy, access)).await?;
     if summary.is_whole() {
+        entry.vouch_for(&summary.histories, policy).await?;
         entry.end().await?;
     }
     Ok(summary.report(policy, access))
@@ -291,7 +298,7 @@ async fn run_passes(source: &Source, target: &Target, policy: &Policy, access: A
     // How many uninterrupted passes each unfinished shard has had.
     let count = target.client.shard_count();
     let mut unfinished: BTreeMap<u32, u32> = (0..count).map(|shard| (shard, 0)).collect();
-    let histories = Histories::of(target, count).await?;
+    summary.histories = Histories::of(target, count).await?;
     while !unfinished.is_empty() {
         let shards: Vec<_> = unfinished.keys().copied().collect();
         ensure!(summary.passes < MAX_PASSES, "{MAX_PASSES} passes were not enough for {}", list(&shards));
@@ -318,7 +325,7 @@ async fn run_passes(source: &Source, target: &Target, policy: &Policy, access: A
         }
     }
     check_not_split(&target.client, count).await?;
-    histories.check(target).await?;
+    summary.histories.check(target).await?;
     if source.chosen_db.is_none() {
         summary
             .skipped
@@ -383,7 +390,7 @@ impl Summary {
 
     fn report(self, policy: &Policy, access: Access) -> Report {
         let exit = if self.is_whole() { Exit::Done } else { Exit::Failed };
-        let Self { passes, written, verified, extra, skipped, written_masters } = self;
+        let Self { passes, written, verified, extra, skipped, written_masters, .. } = self;
         let is_linked = matches!(access, Access::Linked(_));
         let mut advice = format!("{verified} keys are verified and durable.");
         if policy.delete && is_linked {

@@ -2,8 +2,12 @@
 //!
 //! An import enters itself before its first change, and takes itself out once it has succeeded. Only the standby's link can change
 //! the note, so the note is final once the shards have stopped for a promotion.
+//!
+//! A recovery may erase keys of an import that has left the note, and the note itself. So the note also names the recoveries
+//! after which an import has copied everything again.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::Policy;
+use super::histories::Histories;
 
 /// The commands that read the note, and write each side's part. The two sides may have different passwords.
 const AS_IMPORT: &str = "ED.NOTE";
@@ -28,6 +33,16 @@ pub(super) struct Note {
     pub(super) link: Option<RoleId>,
     /// The imports that are running, or have failed.
     pub(super) runs: Vec<Run>,
+    /// The histories of recovered shards, as receipts show them, in which an import has made an exact copy of a whole source.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) refilled: BTreeSet<u64>,
+}
+
+impl Note {
+    /// What the note says about `link`.
+    pub(super) fn about(self, link: RoleId) -> Self {
+        if self.link == Some(link) { self } else { Self::default() }
+    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -110,7 +125,8 @@ impl Reading {
 #[error("{0}")]
 pub(super) struct Dismissed(pub(super) &'static str);
 
-pub(super) const REPLACED: Dismissed = Dismissed("a later import of the same keys has taken this one's place");
+pub(super) const REPLACED: Dismissed =
+    Dismissed("a later import of the same keys has taken this one's place, or shard 0 has been recovered");
 
 /// One import's entry in the note.
 #[derive(Clone, Copy)]
@@ -134,7 +150,7 @@ impl<'a> Entry<'a> {
     /// Keeps promotions away while a run attaches to its source. That may fail, so this takes no other run's place.
     pub(super) async fn announce(&self, from: String, policy: &Policy) -> Result<()> {
         let run = self.new_run(from, policy);
-        self.change(|runs| {
+        self.change(|Note { runs, .. }| {
             if !runs.iter().any(|old| old.clashes_with(&run)) {
                 runs.push(run.clone());
             }
@@ -145,10 +161,10 @@ impl<'a> Entry<'a> {
 
     /// Enters a run, in place of those whose work it repeats. If it mirrors its source, it also undoes other sources' work.
     pub(super) async fn begin(&self, from: String, policy: &Policy) -> Result<()> {
-        let (run, mirrors) = (self.new_run(from, policy), policy.replace && policy.delete);
+        let (run, mirrors) = (self.new_run(from, policy), policy.mirrors());
         let is_covered = |old: &Run| (mirrors || old.from == run.from) && [&old.pattern, "*"].contains(&&*run.pattern);
         let has_replaced = Cell::new(false);
-        let enter = |runs: &mut Vec<Run>| {
+        let enter = |Note { runs, .. }: &mut Note| {
             has_replaced.set(has_replaced.get() || runs.iter().any(|old| old.id != run.id && is_covered(old)));
             runs.retain(|old| !is_covered(old));
             ensure!(
@@ -181,9 +197,24 @@ impl<'a> Entry<'a> {
         }
     }
 
+    /// The run has copied every key into `histories`. Nobody knows what a recovery has erased, so only a run that makes all of
+    /// edkv equal to its source makes up for one.
+    pub(super) async fn vouch_for(&self, histories: &Histories, policy: &Policy) -> Result<()> {
+        let recovered = histories.other_than(self.link.0.get());
+        if recovered.is_empty() || !policy.mirrors() || policy.pattern() != b"*" {
+            return Ok(());
+        }
+        self.change(|note| {
+            ensure!(note.runs.iter().any(|run| run.id == self.id), REPLACED);
+            note.refilled.clone_from(&recovered);
+            Ok(())
+        })
+        .await
+    }
+
     /// The run has succeeded, or has changed nothing.
     pub(super) async fn end(&self) -> Result<()> {
-        self.change(|runs| {
+        self.change(|Note { runs, .. }| {
             runs.retain(|run| run.id != self.id);
             Ok(())
         })
@@ -191,7 +222,7 @@ impl<'a> Entry<'a> {
     }
 
     pub(super) async fn set(&self, stage: Stage, undo: Option<&str>) -> Result<()> {
-        self.change(|runs| {
+        self.change(|Note { runs, .. }| {
             let run = runs.iter_mut().find(|run| run.id == self.id).ok_or(REPLACED)?;
             (run.stage, run.undo) = (stage.clone(), undo.map(str::to_owned));
             Ok(())
@@ -207,19 +238,19 @@ impl<'a> Entry<'a> {
     }
 
     /// Returns once the durable note is one that `edit` leaves as it is.
-    async fn change(&self, edit: impl Fn(&mut Vec<Run>) -> Result<()>) -> Result<()> {
+    async fn change(&self, edit: impl Fn(&mut Note) -> Result<()>) -> Result<()> {
         let (deadline, link) = (Instant::now() + self.time_limit, self.link.to_string());
         loop {
             let old = Reading::take(self.client, AS_IMPORT, self.time_limit).await?;
-            let mut runs = if old.note.link == Some(self.link) { old.note.runs.clone() } else { Vec::new() };
-            edit(&mut runs)?;
-            let new = Note { link: (!runs.is_empty()).then_some(self.link), runs };
+            let mut new = old.note.clone().about(self.link);
+            edit(&mut new)?;
+            new.link = (!new.runs.is_empty() || !new.refilled.is_empty()).then_some(self.link);
             if new == old.note {
                 return Ok(());
             } else if Instant::now() >= deadline {
                 bail!("edkv does not take the import's note");
             }
-            let bytes = if new.runs.is_empty() { Vec::new() } else { serde_json::to_vec(&new)? };
+            let bytes = if new.link.is_none() { Vec::new() } else { serde_json::to_vec(&new)? };
             // After any other outcome, the next reading tells.
             if let Err(error @ Error::Rejected(_)) =
                 self.client.command(AS_IMPORT, "", &[link.as_bytes(), &old.bytes, &bytes]).await

@@ -1,4 +1,4 @@
-//! `edkv promote`'s side of a cut-over. It promotes no standby that has an unfinished import.
+//! `edkv promote`'s side of a cut-over. It promotes no standby that has an unfinished import, or may have lost one.
 //!
 //! It asks each import that follows a source to get ready, and reads [the note](super::note) again once the shards have stopped.
 
@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use edkv_client::{Client, Error};
+use edkv_cluster::Placement;
+use edkv_cluster::role::order_for;
 use edkv_wire::standby::{Role, RoleId, RoleOrder};
 use tokio::time::{Instant, sleep};
 
 use super::note::{AS_ADMIN, Note, POLL_EVERY, Reading, Request, Run, Stage};
 use crate::remote::{Exit, Failure};
+use crate::text::list;
 
 const BY_FORCE: &str = "`edkv promote --force` goes on with the keys that edkv has.";
 
@@ -34,14 +37,16 @@ impl Cutover {
         RoleId::from_entropy(self.request.id)
     }
 
-    /// Call this before each step of a promotion, once every shard has committed `order`. Fails unless the step may be taken.
-    pub(crate) async fn check(&mut self, order: Option<RoleOrder>) -> Result<(), Failure> {
+    /// Call this before each step of a promotion, once every shard has committed its order. Fails unless the step may be taken.
+    pub(crate) async fn check(&mut self, placement: &Placement) -> Result<(), Failure> {
         let Request { stops_source, is_forced, .. } = self.request;
-        let (checked, state) = match order.map(|order| (order.role, order.id)) {
+        let (checked, state) = match placement.settings.role {
             _ if is_forced && !stops_source => return Ok(()),
-            Some((Role::IMPORTING, link)) => (self.prepare(link).await, "edkv is still a standby."),
-            Some((Role::Stopped, stop)) => (
-                self.confirm(stop).await,
+            Some(order) if order.role == Role::IMPORTING => {
+                (self.prepare(placement, order).await, "edkv is still a standby.")
+            }
+            Some(order) if order.role == Role::Stopped => (
+                self.confirm(placement, order).await,
                 "edkv is stopped. To start again, promote it by force, send FLUSHALL to every master, and run `edkv follow`.",
             ),
             _ if stops_source => (Err(anyhow!("--stop-source needs the standby of an import")), "Nothing changed."),
@@ -53,29 +58,32 @@ impl Cutover {
         })
     }
 
-    async fn runs(&mut self, link: Option<RoleId>) -> Result<Vec<Run>> {
+    async fn note(&mut self) -> Result<Note> {
         let note = Reading::take(&self.client, AS_ADMIN, self.request.time_limit).await?.note;
-        Ok(self.runs_in(note, link))
+        Ok(self.hear(note))
     }
 
-    fn runs_in(&mut self, note: Note, link: Option<RoleId>) -> Vec<Run> {
-        let runs = if link.is_none_or(|link| note.link == Some(link)) { note.runs } else { Vec::new() };
-        let undo = runs.iter().find_map(|run| run.undo.clone());
+    /// Returns what `note` says about this command's link.
+    fn hear(&mut self, note: Note) -> Note {
+        let note = self.link.into_iter().fold(note, Note::about);
+        let undo = note.runs.iter().find_map(|run| run.undo.clone());
         if let Some(undo) = undo.as_ref().filter(|_| self.undo.is_none()) {
             eprintln!("The import stops the source's writes. {undo}");
         }
         self.undo = undo;
-        runs
+        note
     }
 
-    /// The shards have stopped with the id `stop`, so no import can take its word back any more.
-    async fn confirm(&mut self, stop: RoleId) -> Result<()> {
-        let runs = self.runs(self.link).await?;
+    /// The shards have stopped by the order `stop`, so no import can take its word back any more.
+    async fn confirm(&mut self, placement: &Placement, stop: RoleOrder) -> Result<()> {
+        let runs = self.note().await?.runs;
+        let recovered = Vec::from_iter(placement.slots.shards().filter(|&it| order_for(placement, it) != Some(stop)));
+        ensure!(recovered.is_empty(), "{}. {BY_FORCE}", describe_recovery(&recovered));
         ensure!(!self.request.stops_source || !runs.is_empty(), "no import has stopped the source. {BY_FORCE}");
         for run in runs {
             let Stage::Ready(id) = run.stage else { bail!("{} is unfinished. {BY_FORCE}", describe(&run)) };
             // A note outlasts its promotion, and says nothing about a later stop.
-            let is_history = self.link.is_none() && !self.request.stops_source && RoleId::from_entropy(id) != stop;
+            let is_history = self.link.is_none() && !self.request.stops_source && RoleId::from_entropy(id) != stop.id;
             ensure!(
                 id == self.request.id || is_history,
                 "an earlier cut-over is unfinished, and the source may have taken writes since. If it has not, {BY_FORCE}"
@@ -101,12 +109,21 @@ impl Cutover {
     }
 
     /// Returns once every import has succeeded, or is ready for this request.
-    async fn prepare(&mut self, link: RoleId) -> Result<()> {
-        self.link = Some(link);
-        let runs = self.runs(self.link).await?;
+    async fn prepare(&mut self, placement: &Placement, order: RoleOrder) -> Result<()> {
+        let link = *self.link.insert(order.id);
+        let Note { runs, refilled, .. } = self.note().await?;
         if let Some(run) = runs.iter().find(|run| run.stage == Stage::Copying) {
             bail!("{} is still copying, or has failed. Let it finish, or run it again. {BY_FORCE}", describe(run));
         }
+        let shown = |shard| placement.group(shard).history.id.map(|id| id.0 ^ order.history_mask());
+        let is_in_doubt = |history| history != link.0.get() && !refilled.contains(&history);
+        let recovered = Vec::from_iter(placement.slots.shards().filter(|&shard| shown(shard).is_some_and(is_in_doubt)));
+        ensure!(
+            recovered.is_empty(),
+            "{}. If the application still uses the source, run `edkv follow`, and import every key again, with --follow or \
+             with --replace --delete. Otherwise {BY_FORCE}",
+            describe_recovery(&recovered)
+        );
         if self.request.stops_source {
             ensure!(!runs.is_empty(), "--stop-source needs a running `edkv import --follow`");
             ensure!(
@@ -140,7 +157,7 @@ impl Cutover {
             if reading.request != Some(self.request) {
                 self.ask(link, &serde_json::to_vec(&self.request)?).await?;
             }
-            let runs = self.runs_in(reading.note, Some(link));
+            let runs = self.hear(reading.note).runs;
             for run in &runs {
                 match &run.stage {
                     Stage::Refused(refused, why) if *refused == id => bail!("the cut-over has failed: {why}"),
@@ -172,4 +189,8 @@ impl Cutover {
 
 fn describe(run: &Run) -> String {
     format!("the import of '{}' from {}", run.pattern.escape_debug(), run.from.escape_debug())
+}
+
+fn describe_recovery(shards: &[u32]) -> String {
+    format!("a recovery of {} may have erased what an import had copied", list(shards))
 }

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::{AdminOp, RoleChange};
 use edkv_lab::{Cluster, Node, Options, Threads, wait_for, wait_until};
 use edkv_wire::META_GROUP;
+use edkv_wire::standby::{Role, RoleId};
 
 use super::following::{CUT_OVER, FOLLOWING, NO_DELAY, follow, lone, newest_redis};
 use super::redis::Redis;
-use super::{key_count, standby};
+use super::{key_count, promote, standby};
 use crate::backups::backup_and_inspect::edkv;
+use crate::backups::completeness::with_records;
 use crate::recovery::lost_majorities::{lose_majority, start_listening};
-use crate::support::{Router, bulk, single, small};
+use crate::support::{Router, address, bulk, single, small};
 
 /// A shard, and two of its nodes without which shard 0 and the meta group go on. The import talks to shard 0 all the time.
 fn remote_majority(cluster: &Cluster) -> Option<(u32, [&Node; 2])> {
@@ -92,20 +95,63 @@ fn a_redis_that_restarts_empty_and_fills_at_once_leaves_the_copy() {
     assert!(is_kept().unwrap(), "known issue: the only copy is deleted");
 }
 
+fn recover_empty(cluster: &Cluster) -> Result<()> {
+    lose_majority(cluster)?;
+    wait_for("a recovery", || edkv(cluster, &["recover", "--yes", "--empty", "--shard=0", "--timeout=60s"], "", 0))
+        .map(drop)
+}
+
+fn check_promotion_is_refused(cluster: &Cluster) -> Result<()> {
+    let said = edkv(cluster, &["promote", "--timeout=60s"], "", 1)?;
+    ensure!(said.contains("a recovery of shard 0 may have erased"), "{said}");
+    Ok(())
+}
+
 /// Shard 0 has the only note of unfinished imports.
 #[test]
 #[ignore = "cargo xtask compat"]
-#[should_panic(expected = "known issue: the import is forgotten")]
-fn a_recovery_of_shard_0_lets_no_unfinished_import_be_promoted() {
-    let is_promoted = || -> Result<bool> {
-        let cluster = standby(Options { shards: 1, ..small() })?;
-        drop(follow(&cluster, &lone(&cluster, &newest_redis())?, &[])?);
-        lose_majority(&cluster)?;
-        wait_for("a recovery", || {
-            edkv(&cluster, &["recover", "--yes", "--empty", "--shard=0", "--timeout=60s"], "", 0)
-        })?;
-        edkv(&cluster, &["follow", "--timeout=60s"], "", 0)?;
-        Ok(cluster.tool(&["promote", "--timeout=60s"])?.output()?.status.success())
-    };
-    assert!(!is_promoted().unwrap(), "known issue: the import is forgotten");
+fn a_recovery_of_shard_0_lets_no_unfinished_import_be_promoted() -> Result<()> {
+    let cluster = standby(Options { shards: 1, ..small() })?;
+    let redis = lone(&cluster, &newest_redis())?;
+    drop(follow(&cluster, &redis, &[])?);
+    recover_empty(&cluster)?;
+    edkv(&cluster, &["follow", "--timeout=60s"], "", 0)?;
+    check_promotion_is_refused(&cluster)?;
+
+    let import = follow(&cluster, &redis, &[])?;
+    edkv(&cluster, &CUT_OVER, "", 0)?;
+    import.expect(0)?;
+    redis.check_copied(&cluster, &[])
+}
+
+#[test]
+fn only_an_import_of_everything_makes_up_for_a_recovery_after_a_finished_one() -> Result<()> {
+    let ((source, records), cluster) = (with_records(single())?, standby(Options { shards: 1, ..small() })?);
+    let from = address(&source, "a0");
+    let import =
+        |flags: &[&str]| edkv(&cluster, &[&["import", "--timeout=60s", "--from", &from], flags].concat(), "", 0);
+    import(&[])?;
+    recover_empty(&cluster)?;
+    check_promotion_is_refused(&cluster)?;
+    edkv(&cluster, &["follow", "--timeout=60s"], "", 0)?;
+    import(&["--replace", "--delete", "--match=record:1*"])?;
+    check_promotion_is_refused(&cluster)?;
+
+    import(&["--replace", "--delete"])?;
+    promote(&cluster)?;
+    Router::new(&cluster).check(&records)
+}
+
+#[test]
+fn a_recovery_in_the_middle_of_a_promotion_needs_force() -> Result<()> {
+    let cluster = standby(Options { shards: 1, ..small() })?;
+    // All that a `promote` has done, if it dies after its first step.
+    let seen = cluster.node("a0").placement()?.version;
+    cluster.admin(&AdminOp::Role(RoleChange { role: Role::Stopped, id: RoleId::from_entropy(7), seen }))?;
+    wait_until("every node to have the stop", || {
+        cluster.nodes().iter().try_fold(true, |all, node| Ok(all && node.placement()?.version > seen))
+    })?;
+    recover_empty(&cluster)?;
+    check_promotion_is_refused(&cluster)?;
+    edkv(&cluster, &["promote", "--force", "--timeout=60s"], "", 0).map(drop)
 }

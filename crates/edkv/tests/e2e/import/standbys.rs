@@ -213,7 +213,9 @@ fn a_recovery_from_a_replica_that_missed_the_promotion_revives_no_standby() -> R
         check_says(&format!("{reply:?}"), "READONLY this shard is stopped");
     }
     check_says(&edkv(&cluster, &last, "", 1)?, "is stopped");
-    promote(&cluster)?;
+    // `c0` would be just the same if it had missed an import, and no promotion.
+    check_says(&edkv(&cluster, &["promote", "--timeout=60s"], "", 1)?, "may have erased what an import had copied");
+    edkv(&cluster, &["promote", "--force", "--timeout=60s"], "", 0)?;
     receipt(&router.call(&["ED.SET", "fare", "paid", "DURABLE"])?)?;
     edkv(&cluster, &last, "", 1)?;
     assert_eq!(router.call(&["GET", "fare"])?, bulk("paid"));
