@@ -8,3 +8,4 @@ pub(crate) mod lost_majorities;
 mod mistakes;
 mod old_disks;
 mod returning_machines;
+mod staggered_wipes;
