@@ -160,11 +160,12 @@ impl Broker {
 /// For the host, which follows the placement, and has a task for each peer. That task goes from [`Self::poll_dial`] to
 /// [`Self::note_failed_dial`], or else through [`Self::open_outlet`] to [`Self::close_outlet`], again and again.
 impl Broker {
-    /// Sets the `slots` that this node holds, and every peer with the slots that both hold.
+    /// Sets the `slots` that this node holds, and every peer with the slots that it holds.
     pub fn set_peers(&self, slots: SlotSet, peers: BTreeMap<u32, SlotSet>) {
+        let own = Vec::from_iter(slots.iter());
         let state = &mut *self.state.lock();
         state.outlets.retain(|peer, _| peers.contains_key(peer));
-        peers.into_iter().for_each(|(peer, shared)| state.outlets.entry(peer).or_default().set_shared(shared));
+        peers.into_iter().for_each(|(peer, held)| state.outlets.entry(peer).or_default().set_slots(held, &own));
         if state.slots != slots {
             let ended = self.channels.write().keep_only(&slots);
             for name in ended {
@@ -286,6 +287,19 @@ mod tests {
     use std::sync::mpsc::channel;
 
     use super::*;
+
+    #[test]
+    fn a_sharded_message_goes_to_the_holders_of_a_slot_that_this_node_has_just_lost() {
+        let (broker, cx) = (Broker::default(), Context::from_waker(Waker::noop()));
+        let (room, none) = (SlotSet::from_iter([slot(b"room")]), SlotSet::default());
+        broker.limit_memory(1 << 20);
+        for own in [&room, &none] {
+            broker.set_peers(own.clone(), [(1, room.clone()), (2, none.clone())].into());
+        }
+        let message = Message { is_sharded: true, channel: b"room", payload: b"hello" };
+        assert!(broker.publish(message, &mut || Waker::noop().clone()));
+        assert_eq!([1, 2].map(|peer| broker.poll_dial(peer, &cx).is_ready()), [true, false]);
+    }
 
     #[test]
     fn a_count_of_receivers_waits_for_no_delivery() {

@@ -21,7 +21,9 @@ const BYTES_PER_NAME: usize = 48;
 
 #[derive(Default)]
 pub(crate) struct Outlet {
-    /// The slots of the shards that both nodes hold.
+    /// The slots of the shards that the peer holds.
+    held: SlotSet,
+    /// Those that this node holds too. `names` has the sharded channels only of these.
     shared: SlotSet,
     state: State,
     /// The asks whose answers have not begun.
@@ -71,7 +73,12 @@ impl Outlet {
     /// Whether the peer may want `message`, and may get it. `slot` is that of a sharded channel.
     pub(crate) fn wants(&self, message: Message, slot: Option<u16>, work: &mut Work) -> bool {
         let is_futile = self.state == State::Unreachable && self.queued_bytes >= CROWDED_BYTES;
-        slot.is_none_or(|slot| self.shared.contains(slot)) && !is_futile && self.names.may_match(message, work)
+        match slot.filter(|&slot| !self.shared.contains(slot)) {
+            _ if is_futile => false,
+            // The message was forwarded, or has waited while its shard left this node.
+            Some(slot) => self.held.contains(slot),
+            None => self.names.may_match(message, work),
+        }
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -92,9 +99,12 @@ impl Outlet {
         self.wake();
     }
 
-    pub(crate) fn set_shared(&mut self, slots: SlotSet) {
-        if self.shared != slots {
-            self.shared = slots;
+    /// Sets the slots that the peer has, and this node's `own`.
+    pub(crate) fn set_slots(&mut self, held: SlotSet, own: &[u16]) {
+        let shared = own.iter().copied().filter(|&slot| held.contains(slot)).collect();
+        self.held = held;
+        if self.shared != shared {
+            self.shared = shared;
             if self.state == State::Connected {
                 self.ask();
             }

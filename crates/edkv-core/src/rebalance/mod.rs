@@ -40,9 +40,7 @@ pub use self::meta_group::{Outcome, Planning, check_size, submit_admin_op, submi
 pub(crate) use self::meta_group::{could_be_meta_group, last_logged_placement, submit_recovery_step};
 pub use self::repair_status::repair_status;
 pub(crate) use self::replicas::{AMPLE_LEASE, feed_keys, feed_setting, restart_replica};
-pub use self::replicas::{
-    Preloader, Reconciling, concerns, groups_to_start, has_own_data, shared_slots, start_replica,
-};
+pub use self::replicas::{Preloader, Reconciling, concerns, groups_to_start, has_own_data, held_slots, start_replica};
 pub use self::routes::{Route, neighbours, routes};
 pub use self::silences::Silences;
 pub(crate) use self::splits::unlisted_descendants;

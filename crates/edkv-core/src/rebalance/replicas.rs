@@ -39,10 +39,10 @@ pub fn has_own_data(host: &impl Host) -> bool {
     groups.is_empty() || (host.placement().copies() > 1 && groups.into_iter().any(is_verified))
 }
 
-/// The slots that node `me` holds, and every other node with the slots that both hold.
-pub fn shared_slots(placement: &Placement, me: NodeId) -> (SlotSet, BTreeMap<u32, SlotSet>) {
+/// The slots that node `me` holds, and every other node with the slots that it holds.
+pub fn held_slots(placement: &Placement, me: NodeId) -> (SlotSet, BTreeMap<u32, SlotSet>) {
     let mut shards = BTreeMap::from_iter(placement.nodes.iter().map(|node| (node.number, Vec::new())));
-    for shard in placement.groups_on(me.0).filter(|&group| group != META_GROUP) {
+    for shard in placement.slots.shards() {
         placement.group(shard).holders().for_each(|holder| shards.entry(holder).or_default().push(shard));
     }
     let slots_of = |shards: Vec<u32>| shards.into_iter().flat_map(|shard| placement.slots.slots_of(shard)).collect();

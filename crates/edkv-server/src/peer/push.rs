@@ -15,7 +15,7 @@ use std::time::Duration;
 use ed_raft::NodeId;
 use edkv_cluster::Placement;
 use edkv_core::framing::{self, HEADER_BYTES, Header};
-use edkv_core::rebalance::shared_slots;
+use edkv_core::rebalance::held_slots;
 use edkv_push::{Broker, Events, Holds, Hub};
 use edkv_secure::Stream;
 use rustix::net::sockopt::set_tcp_user_timeout;
@@ -50,7 +50,7 @@ const MAX_TABLE_BYTES: u64 = 256 << 20;
 
 /// Tells `hub` of the node's placement and its limit on memory.
 pub(crate) fn inform_hub(hub: &Hub, me: NodeId, placement: &Placement, memory: &Memory) {
-    let (own, peers) = shared_slots(placement, me);
+    let (own, peers) = held_slots(placement, me);
     hub.broker.set_peers(own, peers);
     let bytes = (memory.limit() / PART_OF_MEMORY).min(MAX_TABLE_BYTES) as usize;
     hub.broker.limit_memory(bytes);

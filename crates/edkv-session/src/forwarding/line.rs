@@ -49,8 +49,6 @@ pub(super) struct Line {
     /// When the last deadline passes at the latest.
     deadline: Time,
     has_refusal: bool,
-    /// The leader has been told to publish the sharded messages itself.
-    keeps_sharded: bool,
     /// When the line was opened, or last answered.
     pub(super) active_at: Time,
 }
@@ -139,10 +137,6 @@ impl Line {
         }
         if request.writes && !call.caller.may_forward_until(self.deadline + CLOCK_SLACK) {
             self.hang_up();
-        }
-        if request.has_prelude && call.node.hub().broker.holds_slot(request.slot) == self.keeps_sharded {
-            self.keeps_sharded = !self.keeps_sharded;
-            self.say(&["ED.FORWARD", "SHARDED", if self.keeps_sharded { "1" } else { "0" }]);
         }
         request.scripts.iter().for_each(|source| self.say(&[b"ED.FORWARD", &source[..]]));
         if request.is_transaction() {

@@ -18,7 +18,7 @@ use crate::{Args, Call, Caller, Node, Result, Stop, bad_input};
 pub(super) const DIRECT: &str = "DIRECT";
 
 /// `ED.FORWARD [script | SHARDED 0|1]`: this connection is a line. The next request may run `script` by its digest. After
-/// `SHARDED 1` this node publishes the sharded messages, which a node without a replica of their shard cannot.
+/// `SHARDED 1` this node publishes the sharded messages. Only earlier builds ask for that.
 pub(crate) fn forward<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     match args[1..] {
         _ if !call.caller.is_peer() => return Err(bad_input("only another node may send ED.FORWARD")),

@@ -286,7 +286,7 @@ impl Process {
 
 impl Node {
     pub(super) fn inform_broker(&self) {
-        let (own, peers) = rebalance::shared_slots(&self.placement(), self.id);
+        let (own, peers) = rebalance::held_slots(&self.placement(), self.id);
         self.hub.broker.set_peers(own, peers);
     }
 }

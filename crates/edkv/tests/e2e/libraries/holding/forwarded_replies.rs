@@ -1,5 +1,6 @@
 //! A reply between two nodes can be lost. So no pop is forwarded, and messages leave only from the client's node.
 
+use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use super::forwarding::{connect_as_fred, error_text, forwarded};
 use super::order::{connect_as, redirection, settle_lead};
 use crate::libraries::redis_tools::run;
 use crate::monitoring::info::figures;
-use crate::support::{Router, address, bulk, losing, ok, start, wait_until};
+use crate::support::{Process, Router, address, bulk, losing, ok, start, wait_until};
 
 fn one_shard() -> Options {
     Options { shards: 1, ..losing() }
@@ -181,7 +182,7 @@ fn a_forwarded_sharded_message_follows_its_connection_s_earlier_one() -> Result<
 }
 
 #[test]
-fn a_node_that_has_lost_its_replica_leaves_sharded_messages_to_the_leader() -> Result<()> {
+fn a_node_that_has_lost_its_replica_passes_sharded_messages_on() -> Result<()> {
     let (cluster, mut library) = forwarded(Options { nodes_per_zone: 2, ..one_shard() })?;
     let mut subscriber = cluster.node("b0").connect()?;
     subscriber.call(&["SSUBSCRIBE", "room"])?;
@@ -191,5 +192,35 @@ fn a_node_that_has_lost_its_replica_leaves_sharded_messages_to_the_leader() -> R
     })?;
     assert_eq!(library.call(&["SPUBLISH", "room", "hello"])?, Reply::Int(1));
     assert_eq!(next_message(&mut subscriber)?, Some(bulk("hello")));
+    Ok(())
+}
+
+#[test]
+fn no_forwarded_sharded_message_is_lost_or_overtaken_while_its_shard_leaves_the_node() -> Result<()> {
+    const BURST: usize = 20;
+    let (cluster, mut library) = forwarded(Options { nodes_per_zone: 2, ..one_shard() })?;
+    let mut subscriber = cluster.node("c0").connect()?;
+    subscriber.call(&["SSUBSCRIBE", "room"])?;
+    cluster.change_network(|network| network.set_round_trip("a", "b", Duration::from_millis(10)));
+    let mut drain = Process(cluster.tool(&["node", "drain", "a0"])?.stdout(Stdio::null()).spawn()?);
+    let (mut sent, mut published) = (0, Vec::new());
+    let has_replica = || cluster.node("a0").status().map(|status| !status.replicas.is_empty());
+    wait_until("a0 to lose its replica", || {
+        let is_last = !has_replica()?;
+        // The pauses keep a request on its way to the leader nearly all the time.
+        for number in sent..sent + BURST {
+            library.send(&["SPUBLISH", "room", &number.to_string()])?;
+            thread::sleep(Duration::from_millis(2));
+        }
+        for number in sent..sent + BURST {
+            published.extend(matches!(library.receive()?, Reply::Int(_)).then_some(number));
+        }
+        sent += BURST;
+        Ok(is_last)
+    })?;
+    assert!(drain.wait_for_exit()?.success() && !published.is_empty());
+    for number in published {
+        assert_eq!(next_message(&mut subscriber)?, Some(bulk(&number.to_string())));
+    }
     Ok(())
 }
