@@ -18,6 +18,7 @@ mod events;
 mod inbox;
 mod inlet;
 mod invalidations;
+mod leases;
 mod matching;
 mod outlet;
 mod parcel;
@@ -30,6 +31,7 @@ pub use self::delivery::{Delivery, Kind};
 pub use self::events::Events;
 pub use self::inbox::{Inbox, Mail, Notice};
 pub use self::invalidations::Invalidations;
+pub use self::leases::Leases;
 pub use self::parcel::Parcel;
 pub use self::record::BadBatch;
 pub use self::tracking::{Tracker, Tracking};
@@ -45,11 +47,14 @@ pub struct Hub {
     pub events: Events,
     /// The keys that clients may have cached.
     pub tracking: Tracking,
+    /// Until when the node hears of every write to those keys.
+    pub leases: Leases,
 }
 
 impl Hub {
     /// `seed` must be secret, so that clients cannot choose keys that collide.
     pub fn new(seed: u64) -> std::sync::Arc<Self> {
-        Self { broker: Broker::default(), events: Events::default(), tracking: Tracking::new(seed) }.into()
+        let (broker, events, leases) = Default::default();
+        Self { broker, events, tracking: Tracking::new(seed), leases }.into()
     }
 }

@@ -239,6 +239,11 @@ impl Leader {
         self.speculation.front().inspect(|&first| crate::prefetch(first));
     }
 
+    #[inline]
+    pub(crate) fn lease_end(&self) -> Time {
+        self.lease_end
+    }
+
     /// A response that arrives after its grant has ended gives no lease, even to a thread that read `now` earlier.
     #[inline]
     fn has_lease(&self, now: Time) -> bool {

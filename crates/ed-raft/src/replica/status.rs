@@ -133,6 +133,12 @@ impl StatusView<'_> {
         matches!(&self.replica.role, Role::Leader(leader) if leader.is_asleep())
     }
 
+    /// If this replica leads: when its lease ends.
+    #[inline]
+    pub fn lease_end(self) -> Option<Time> {
+        if let Role::Leader(leader) = &self.replica.role { Some(leader.lease_end()) } else { None }
+    }
+
     /// The turn that this leader waits for.
     #[inline]
     pub fn next_turn(self) -> Option<Time> {

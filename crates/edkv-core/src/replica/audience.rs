@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ed_raft::{Fate, Receipt, Replica};
+use ed_raft::{Fate, Receipt, Replica, Time};
 use edkv_push::Hub;
 use edkv_wire::EventClasses;
 
@@ -15,6 +15,10 @@ pub(super) struct Audience {
     pub(super) classes: EventClasses,
     /// Whether the replica was serving at the last review.
     was_serving: bool,
+    /// While the replica leads: its shard, and the end of its lease as the hub has it. The true end is no earlier.
+    lease: Option<(u32, Time)>,
+    /// Whether the caches have been flushed for that end.
+    has_lapsed: bool,
     /// The events of the entries whose fate is open, oldest first. Bounded by the window. They outlast the term, since
     /// no other node has them.
     events: VecDeque<u8>,
@@ -50,6 +54,33 @@ impl Audience {
         }
     }
 
+    /// Takes the `end` of the lease, if the replica leads. The hub hears of an extension only once it [asks](Self::check_lease).
+    #[inline]
+    pub(super) fn note_lease(&mut self, shard: u32, end: Option<Time>) {
+        let noted = self.lease.map(|(_, noted)| noted);
+        if noted.zip(end).map_or(noted != end, |(noted, end)| end < noted || (self.has_lapsed && end != noted)) {
+            self.set_lease(shard, end);
+        }
+    }
+
+    /// Flushes the caches of the shard's readers, if the lease has reached its `end`.
+    pub(super) fn check_lease(&mut self, shard: u32, end: Option<Time>, now: Time) {
+        if self.lease.map(|(_, noted)| noted) != end {
+            self.set_lease(shard, end);
+        }
+        if end.is_some_and(|end| end <= now) && !std::mem::replace(&mut self.has_lapsed, true) {
+            self.tracking_hub().inspect(|hub| hub.tracking.flush(shard));
+        }
+    }
+
+    #[cold]
+    fn set_lease(&mut self, shard: u32, end: Option<Time>) {
+        let Some(hub) = &self.hub else { return };
+        let old = std::mem::replace(&mut self.lease, end.map(|end| (shard, end)));
+        hub.leases.replace(shard, old.map(|(_, end)| end - Time::ZERO), end.map(|end| end - Time::ZERO));
+        self.has_lapsed = false;
+    }
+
     /// Keeps the events of `entry`, if anybody listens.
     #[inline(never)]
     pub(super) fn keep_events(&mut self, entry: Receipt, events: &[u8]) {
@@ -80,6 +111,15 @@ impl Audience {
         }
         if !durable.is_empty() {
             hub.events.add(durable);
+        }
+    }
+}
+
+impl Drop for Audience {
+    fn drop(&mut self) {
+        if let Some((shard, _)) = self.lease {
+            self.note_serving(shard, false, true);
+            self.set_lease(shard, None);
         }
     }
 }

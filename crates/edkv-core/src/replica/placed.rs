@@ -121,6 +121,12 @@ impl Shard {
         }
     }
 
+    /// Call once the hub's [leases](edkv_push::Leases) name this shard. Invalidates what clients have cached of it, if another
+    /// node may lead by `now`.
+    pub fn check_lease_for_caches(&mut self, now: Now) {
+        self.audience.check_lease(self.number, self.replica.status().lease_end(), now.time);
+    }
+
     /// Sets the nodes' zones. Call this before setting a target that names a new node.
     pub fn set_zones(&mut self, zones: Zones) {
         self.moving.set_zones(zones);

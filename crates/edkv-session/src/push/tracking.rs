@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
+use ed_raft::Time;
 use edkv_core::replica::{Action, Step};
 use edkv_push::{Inbox, Invalidations, Tracker, Tracking};
 use edkv_store::Spec;
@@ -114,6 +115,15 @@ impl Caching {
 pub(super) fn end_exception<N: Node>(call: &mut Call<N>) {
     let lasts = call.command.is_some_and(|command| command.name == "client" || call.transaction.is_open());
     call.pushes.caching.iter_mut().for_each(|caching| caching.is_exception &= lasts);
+}
+
+/// Call before the requests of a connection that [tracks](Call::is_tracking). Writes the invalidations for every write that any
+/// node had acknowledged when they arrived.
+pub(crate) fn catch_up<N: Node>(call: &mut Call<N>) {
+    for shard in call.node.hub().leases.due(call.now.time - Time::ZERO) {
+        call.node.lock(shard).into_iter().for_each(|mut shard| shard.check_lease_for_caches(call.now));
+    }
+    super::exchange(call);
 }
 
 /// Runs one request that its user may send, and tracks the keys that it reads.

@@ -5,6 +5,7 @@
 //! pipeline. After a change that is meant, run this test with `UPDATE_GOLDENFILES=1`, and read the difference.
 
 mod budgets;
+mod caches;
 mod late_jobs;
 #[path = "../lulls/lone_node.rs"]
 mod lone_node;

@@ -262,6 +262,7 @@ impl Cluster {
         let Some(replies) = self.exchange(&mut cache.client, &[&format!("GET {read}")]) else {
             return cache.paused_at = self.now;
         };
+        let is_answered = replies.iter().any(|reply| reply.as_array().is_none());
         for reply in replies {
             match (reply.as_array(), &reply) {
                 (Some([_, Reply::Nil]), _) => cache.values.clear(),
@@ -272,7 +273,7 @@ impl Cluster {
         }
         let is_local = server == cache.client.as_ref().map(|it| it.process.0);
         let keys = Vec::from_iter(cache.values.keys().map(String::as_str)).join(" ");
-        if (is_local || self.now > cache.paused_at + TICKS_TO_FLUSH * TICK)
+        if (is_local || is_answered || self.now > cache.paused_at + TICKS_TO_FLUSH * TICK)
             && let Some(Reply::Array(values)) = self.ask_server(&read, &format!("MGET {keys}"))
         {
             let stale = cache.values.iter().zip(&values).find(|((_, cached), current)| cached != current);
