@@ -84,7 +84,9 @@ fn run_script<N: Node>(call: &mut Call<N>, form: Form, args: Args) -> Result {
     };
     if !call.ran.is_undone {
         call.pushes.outbox.drafts = host.drafts.take();
-        note_pop(call, || host.has_popped.get());
+        // A script may return what it has taken in any form. An id keeps a copy of the reply.
+        let has_no_id = call.routing.once.is_none();
+        note_pop(call, || has_no_id || host.has_popped.get());
     }
     if call.routing.is_stand_in {
         if let Outcome::Failed(error) = std::mem::replace(&mut outcome, Outcome::Done) {

@@ -9,7 +9,7 @@
 //! - A command on whole shards, such as `SCAN`, is suspended until the durable keys of each shard's part are durable.
 
 use ed_raft::{Refusal, Time};
-use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Wait, Withhold};
+use edkv_core::replica::{Action, Awaited, DurabilityQuery, DurabilityResult, Step, Wait, Withhold};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, Receipt};
 
@@ -57,6 +57,20 @@ pub(crate) fn is_pop(name: &str) -> bool {
     ["pop", "popmin", "popmax", "getdel"].iter().any(|end| name.ends_with(end))
 }
 
+/// Whether the write `name` returns what it has overwritten as a number.
+fn returns_old_bits(name: &str) -> bool {
+    matches!(name, "setbit" | "bitfield")
+}
+
+/// Whether the reply of `step` may have data that its transaction has removed or overwritten, although it has no string.
+pub(super) fn may_show_old_data(step: Step) -> bool {
+    match step.action {
+        Action::Run(command) => !command.spec.writes || returns_old_bits(command.spec.name),
+        Action::Script => true,
+        Action::Mark | Action::Once | Action::Skip => false,
+    }
+}
+
 /// Whether the `reply` of the write `name` may have data that the write has removed or overwritten. Any string may be such,
 /// unless it is a receipt, or the command only ever returns what it has stored.
 fn may_be_only_copy(name: &str, reply: &[u8]) -> bool {
@@ -66,7 +80,7 @@ fn may_be_only_copy(name: &str, reply: &[u8]) -> bool {
             return !matches!(name, "xadd" | "incrbyfloat" | "hincrbyfloat" | "zincrby" | "zadd");
         }
     }
-    false
+    returns_old_bits(name)
 }
 
 /// Call before a write is [concluded](conclude), with whether it `has_popped`.
