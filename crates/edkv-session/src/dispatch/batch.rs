@@ -27,6 +27,8 @@ pub(crate) struct Batch {
     arrived_by: Option<Time>,
     /// The running request arrived over [`BRIEF_HOLD`] ago. No other write looks at its budget.
     pub(super) has_waited: bool,
+    /// The pipeline has had a write, which its client would repeat after a timeout.
+    pub(crate) has_written: bool,
     /// The latest input has more than one request. Its last may have a run to itself, after a hold or a yield.
     is_pipeline: bool,
     /// Whether the batch may be a retry: the one before ran soon after a refusal.
@@ -38,6 +40,7 @@ impl Batch {
     /// Call when input arrives. `continues` means that it was sent together with the previous input. `is_library` says that
     /// the client's refusals stand until it sends `ASKING`.
     pub(crate) fn begin(&mut self, continues: bool, is_library: bool, now: Time) {
+        self.has_written &= continues;
         let refused_at = self.standing.refused_at;
         if !continues || now - refused_at > MAX_BATCH_AGE {
             self.follows_refusal = refused_at > Time::ZERO && now - refused_at < RETRY_WITHIN;

@@ -218,6 +218,7 @@ pub(crate) fn enter<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, writes: bool
 fn approach<N: Node>(call: &mut Call<N>, slot: u16, number: u32, writes: bool) -> Result {
     call.routing.last_shard = Some(number);
     call.routing.has_written |= writes;
+    call.routing.batch.has_written |= writes;
     if !call.routing.batch.standing.is_empty() && follows_unseen_refusal(call, slot, writes)? {
         return Err(keep_behind(call, slot, number));
     }

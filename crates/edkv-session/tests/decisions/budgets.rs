@@ -43,6 +43,29 @@ fn the_pieces_of_a_pipeline_share_its_budget() {
     }
 }
 
+/// How long go-redis waits for a pipeline whose `INCR` arrives a second before its slow reads.
+fn time_of_a_slow_upload(pauses_within_a_request: bool) -> u64 {
+    let mut scene = scene_of("go-redis");
+    scene.beside = Some("INCR b");
+    ["durable", "INCR fare"].into_iter().for_each(|step| scene.take(step));
+    (0..1000 / crate::TICK_MS).for_each(|_| scene.node.run_round(crate::TICK_MS));
+    scene.trickles = pauses_within_a_request;
+    scene.take(&vec!["GET b"; 200].join("; "));
+    1000 + milliseconds(&scene)
+}
+
+#[test]
+fn a_pipeline_that_has_written_keeps_its_clock_through_a_pause_in_its_upload() {
+    assert!(time_of_a_slow_upload(true) < 3000);
+}
+
+/// The node sees just what it would see of two pipelines.
+#[test]
+#[should_panic(expected = "known issue: the pipeline outlasts its timeout")]
+fn a_pipeline_keeps_its_clock_although_its_upload_pauses_between_two_requests() {
+    assert!(time_of_a_slow_upload(false) < 3000, "known issue: the pipeline outlasts its timeout");
+}
+
 #[test]
 fn the_time_that_a_client_takes_to_send_a_transaction_is_not_of_its_budget() {
     let mut scene = scene_of("go-redis");
