@@ -238,7 +238,13 @@ impl Client {
 
     /// A sync whose `timeout` has run since `began`.
     pub(crate) fn sync_since(&self, from: Receipt, began: Instant) -> Pending<Answer<()>> {
-        self.ask_about(from, b"ED.SYNC", Shape::Receipt, Response::receipt_only, began)
+        // A split that the map lacks may have given the call's key to a new shard.
+        let known = self.0.router.lock().map().shard_count() as u32;
+        let is_of_another = move |next: Receipt| next.shard != from.shard && next.shard < known;
+        self.ask_about(from, b"ED.SYNC", Shape::Receipt, Response::receipt_only, began).observed_by(move |outcome| {
+            let is_wrong = outcome.as_ref().is_ok_and(|it| it.value.receipt.is_some_and(is_of_another));
+            if is_wrong { Err(Error::malformed(from.shard, Access::Shard)) } else { Ok(()) }
+        })
     }
 
     /// A fate query whose `timeout` has run since `began`.

@@ -425,3 +425,14 @@ async fn a_script_that_publishes_holds_up_no_put_to_another_shard() {
     let put = fake.expect("a", &["ED.SET", Z]).await;
     assert_ne!(put.connection, held.connection, "known issue: the put waits behind the script");
 }
+
+#[tokio::test]
+async fn a_sync_takes_no_receipt_of_another_shard_unless_that_may_be_a_new_half() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    for (shard, is_taken) in [(1, false), (client.shard_count(), true)] {
+        let sync = client.sync(receipt("0-1-1"));
+        fake.expect_about("ED.SYNC", "0-1-1").await.succeed(&format!("{shard}-1-2"));
+        let refusal = Error::Unavailable { shard: 0, cause: Cause::Malformed };
+        assert_eq!(sync.await.err(), (!is_taken).then_some(refusal));
+    }
+}
