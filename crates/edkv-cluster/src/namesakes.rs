@@ -62,7 +62,12 @@ pub fn bars_split(placement: &Placement, parent: u32, order: u64) -> bool {
 pub fn may_have_forgotten_shards(placement: &Placement, shards: u32, history: ClusterId) -> bool {
     let Some(first) = placement.foundings.first() else { return false };
     let kept = placement.shards.iter().filter(|it| it.origin.is_none_or(|origin| origin.split.order < first.version));
-    kept.count() < shards as usize && is_refounded_between(placement, history, placement.version + 1)
+    kept.count() < shards as usize && is_refounded_since(placement, history)
+}
+
+/// Whether there has been a refounding since the start of `history`.
+pub fn is_refounded_since(placement: &Placement, history: ClusterId) -> bool {
+    is_refounded_between(placement, history, placement.version + 1)
 }
 
 /// Whether there was a refounding between the start of `history` and the version `order`.

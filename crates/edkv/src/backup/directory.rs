@@ -31,6 +31,8 @@ pub(crate) struct Directory {
     pub(crate) missing: Vec<u32>,
     /// The slots that have no file, if every file names its slots. A number can mean other slots in another file's cluster.
     pub(crate) gaps: Vec<RangeInclusive<u16>>,
+    /// The shards whose files [may lack slots](Verified::may_lack_slots), although none is known to be missing.
+    pub(crate) in_doubt: Vec<u32>,
     /// The shards whose files are not of the backup's moment: all of them, if it has none.
     pub(crate) of_other_moments: Vec<u32>,
     /// The checksum of all the chunks, in order.
@@ -93,6 +95,8 @@ impl Directory {
             manifest::NAME
         );
         check_disjoint(&found).with_context(|| format!("{name} has files from before and after a split"))?;
+        let in_doubt = found.iter().filter(|file| file.may_lack_slots() && !listed.contains(&file.label.as_of));
+        let in_doubt = in_doubt.map(|file| file.label.as_of.shard).collect();
         let may_lack = gaps.as_ref().is_none_or(|gaps| !gaps.is_empty());
         let rule = found.iter().filter_map(|file| file.rule.clone()).max_by_key(|rule| rule.version);
         let named_users = rule.iter().filter(|_| moment.is_none()).flat_map(|rule| rule.users.split_whitespace());
@@ -109,6 +113,7 @@ impl Directory {
             doubt_of_users,
             missing: (0..shards).filter(|shard| may_lack && !files.contains_key(shard)).collect(),
             gaps: gaps.unwrap_or_default(),
+            in_doubt,
             moment_ms: moment.as_ref().map(|it| it.unix_ms).filter(|_| of_other_moments.len() < files.len()),
             checksum: checksum.finalize(),
             bytes: found.iter().map(|file| file.bytes).sum(),
@@ -130,9 +135,9 @@ impl Directory {
         }
     }
 
-    /// Fails if the backup, which is in `directory`, lacks any shard or slot.
+    /// Fails if the backup, which is in `directory`, lacks any shard or slot, or may do so.
     pub(crate) fn check_whole(&self, directory: &Path) -> Result<()> {
-        let Some(lack) = self.lack() else { return Ok(()) };
+        let Some(lack) = self.lack() else { return self.doubt_of_slots().map_or(Ok(()), |doubt| bail!(doubt)) };
         bail!(
             "{} holds {} of {} shards, and lacks {lack}. Copy the missing files in from another backup of that cluster, or \
              pass --allow-missing-shards to go on without those keys",
@@ -177,6 +182,17 @@ impl Directory {
         Vec::from_iter(self.doubt_of_moment().as_deref().into_iter().chain(self.doubt_of_users)).join("\n")
     }
 
+    /// Why the backup may lack keys, although it has a file for each shard.
+    pub(crate) fn doubt_of_slots(&self) -> Option<String> {
+        (!self.in_doubt.is_empty()).then(|| {
+            format!(
+                "the backup may have only a part of {}, since a file that 0.1.0 has set aside names no slots. If no recovery \
+                 has forgotten a split, restore it with --allow-missing-shards",
+                list(&self.in_doubt)
+            )
+        })
+    }
+
     fn doubt_of_moment(&self) -> Option<String> {
         let apart = match (self.moment_ms, &self.of_other_moments[..]) {
             (None, _) if self.files.len() == 1 && self.lack().is_none() => return None,
@@ -210,6 +226,12 @@ fn gaps_in(files: &[Verified]) -> Option<Vec<RangeInclusive<u16>>> {
 }
 
 impl Verified {
+    /// Whether the file may be half of a shard whose split a recovery has forgotten. `edkv backup` makes no such file, and only
+    /// the name shows who has made one that names no slots.
+    pub(crate) fn may_lack_slots(&self) -> bool {
+        self.slots.is_none() && !self.path.ends_with(super::file_name(self.label.as_of.shard))
+    }
+
     pub(crate) fn read_all(paths: Vec<PathBuf>) -> Result<Vec<Self>> {
         let cores = std::thread::available_parallelism().map_or(1, Into::into);
         edkv_log::parallel::map(cores, &paths, |path, _| {
@@ -267,7 +289,6 @@ mod tests {
 
     /// This is what 0.1.0 sets aside for the lower half of a cluster's only shard, once a recovery has forgotten the split.
     #[test]
-    #[should_panic(expected = "known issue: half a shard passes for a whole backup")]
     fn half_a_shard_that_an_earlier_release_set_aside_is_no_whole_backup() {
         let (directory, as_of) = (tempfile::tempdir().unwrap(), Receipt { history: 7, shard: 0, epoch: 2, index: 3 });
         let label = Label { cluster: "kestrel".into(), cluster_id: ClusterId(9), shards: 1, as_of, unix_ms: 5 };
@@ -275,6 +296,6 @@ mod tests {
         writer.write(b"\0\x01b\0\x04paid".to_vec()).unwrap();
         writer.finish(None).unwrap();
         let checked = Directory::verify(directory.path()).and_then(|found| found.check_whole(directory.path()));
-        assert!(checked.is_err(), "known issue: half a shard passes for a whole backup");
+        assert!(checked.is_err_and(|error| error.to_string().contains("only a part of shard 0")));
     }
 }

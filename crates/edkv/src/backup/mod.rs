@@ -112,8 +112,10 @@ fn verify(path: &Path) -> Result<Report> {
         "missing_users": backup.missing_users,
         "shards_of_other_moments": backup.of_other_moments,
     });
-    let exit = if backup.lack().is_none() && !backup.has_lost_manifest { Exit::Done } else { Exit::Degraded };
-    Ok(Report { exit, text: line(text), advice: backup.caveat(), json })
+    let is_whole = backup.lack().is_none() && backup.in_doubt.is_empty() && !backup.has_lost_manifest;
+    let mut advice = backup.caveat();
+    advice.extend(backup.doubt_of_slots().map(|doubt| format!("\nwarning: {doubt}.")));
+    Ok(Report { exit: if is_whole { Exit::Done } else { Exit::Degraded }, text: line(text), advice, json })
 }
 
 /// Makes the backup in `directory`, and copies it to `place` if there is one.

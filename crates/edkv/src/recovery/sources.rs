@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use edkv_cluster::namesakes::{is_refounded_since, may_have_forgotten_shards};
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::backup::divide;
 use edkv_core::recovery::Chunks;
@@ -35,7 +36,7 @@ pub(super) fn verify(backup: &Path) -> Result<Vec<Verified>> {
 pub(super) fn assign(backup: &[Verified], placement: &Placement) -> Result<Files, Failure> {
     let refuse = |why: String, next: &str| Err(Failure::new(Exit::Failed, &why, &format!("Nothing changed. {next}")));
     let (count, mut files) = (placement.slots.shard_count(), Files::new());
-    for Verified { path, label, version, slots, used_slots, .. } in backup {
+    for file @ Verified { path, label, version, slots, used_slots, .. } in backup {
         // The shard that had the slots of `shard` when the file was made.
         let then = |shard| placement.lineage(shard).find(|&ancestor| ancestor < label.shards);
         let is_earlier = label.cluster_id == placement.first_id() && label.shards < count;
@@ -48,11 +49,17 @@ pub(super) fn assign(backup: &[Verified], placement: &Placement) -> Result<Files
             let why = "this is only part of another cluster's backup, whose shards may have had other slots";
             return refuse(why.into(), "Give the whole directory, and name the shards with --shards.");
         }
-        let may_be_forgotten =
-            edkv_cluster::namesakes::may_have_forgotten_shards(placement, label.shards, ClusterId(label.as_of.history));
+        let may_be_forgotten = may_have_forgotten_shards(placement, label.shards, ClusterId(label.as_of.history));
         if slots.is_none() && may_be_forgotten && backup.len() < label.shards as usize {
             let why = "this is only part of a backup that may be from after a split which a recovery has undone";
             return refuse(why.into(), "Give the whole directory, and name the shards with --shards.");
+        }
+        if file.may_lack_slots() && is_refounded_since(placement, ClusterId(label.as_of.history)) {
+            let why = "this file names no slots, and may be half of a shard whose split a recovery has undone";
+            return refuse(
+                why.into(),
+                "Restore it with `edkv init --from`, check the keys, and give a backup of those.",
+            );
         }
         let is_in_file = |shard: &u32| then(*shard) == Some(label.as_of.shard);
         let mut ends = used_slots.iter().flat_map(|slots| [*slots.start(), *slots.end()]);

@@ -139,6 +139,20 @@ fn a_file_from_a_forgotten_split_does_not_pass_for_the_whole_shard() -> Result<(
 }
 
 #[test]
+fn a_half_that_an_earlier_release_set_aside_recovers_no_shard() -> Result<()> {
+    let cluster = split_unseen()?;
+    let as_of = put(&cluster, &quarters()[0], 1)?[0].parse()?;
+    forget_the_split(&cluster)?;
+    let placement = cluster.current_placement()?;
+    let (name, cluster_id) = (format!("{as_of}.backup"), placement.first_id());
+    let label = backup::Label { cluster: placement.name.clone(), cluster_id, shards: 2, as_of, unix_ms: 5 };
+    backup::Writer::create(cluster.dir(), &name, label)?.finish(None)?;
+    let refusal = edkv(&cluster, &["recover", "--yes", "--shards", "0", "--from", &name], "", 1)?;
+    assert!(refusal.contains("may be half of a shard"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn the_halves_that_a_returning_disk_sets_aside_are_a_backup_only_together() -> Result<()> {
     let (cluster, keys) = (split_unseen()?, quarters());
     keys[..2].iter().try_for_each(|key| put(&cluster, key, 1).map(drop))?;
