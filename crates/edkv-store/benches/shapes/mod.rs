@@ -16,6 +16,7 @@ pub(crate) const SHAPES: &[(&str, usize, Shape)] = &[
     ("waver", 1, |id, _, rng| format!("SET driver:{id:08} {}", value(rng.usize(97..103), rng))),
     ("sizes-px", 1, |id, _, rng| format!("SET driver:{id:08} {} PX 60000", value(rng.usize(50..300), rng))),
     ("sizes", 1, |id, _, rng| format!("SET driver:{id:08} {}", value(rng.usize(50..300), rng))),
+    ("kestrel", 1, |id, _, rng| format!("SET driver:{id:08} {}", value(kestrels_len(rng), rng))),
     ("hset", 1, |id, _, rng| {
         format!("HSET driver:{id:08} lat {:.6} lon {:.6} state free trip {id} seen 1799392386", rng.f32(), rng.f32())
     }),
@@ -108,4 +109,13 @@ fn entry(ping: usize) -> String {
 /// `first`, and then perhaps a command that takes only the same key.
 fn then(is_wanted: bool, first: String, second: &str) -> String {
     if is_wanted { format!("{first}|{second} {}", first.split(' ').nth(1).unwrap()) } else { first }
+}
+
+/// The length of a value in `edkv bench`.
+fn kestrels_len(rng: &mut Rng) -> usize {
+    match rng.u8(..100) {
+        ..80 => rng.usize(64..128),
+        80..98 => rng.usize(128..512),
+        _ => rng.usize(512..2432),
+    }
 }

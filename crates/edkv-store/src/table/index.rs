@@ -170,7 +170,7 @@ impl Index {
     }
 
     /// Puts `new` where `old` is, which a search for `new` passes.
-    #[inline]
+    #[inline(always)]
     pub(super) fn replace(&mut self, old: Entry, new: Entry) {
         let buckets = make_mut(&mut self.0);
         let (at, slot) = search(buckets, new.0, old);

@@ -153,7 +153,7 @@ impl Table {
     /// Sets `key` to `new`, or deletes it. If there is an old record, returns what `see_old` makes of it.
     #[inline(always)]
     pub(crate) fn set<T>(&mut self, key: Key, new: Option<New>, see_old: impl FnOnce(Record) -> T) -> Option<T> {
-        let Some(new) = new else {
+        let Some(new) = &new else {
             self.note_change(key);
             return self.root.remove(key, &mut self.tally, see_old);
         };

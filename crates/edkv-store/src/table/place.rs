@@ -4,7 +4,7 @@ use super::prefetch::LINE_BYTES;
 
 const OFFSET_BITS: u32 = 12;
 /// The block and the offset.
-pub(super) const ADDRESS_BITS: u32 = 8 + OFFSET_BITS;
+const ADDRESS_BITS: u32 = 8 + OFFSET_BITS;
 pub(super) const PLACE_BITS: u32 = 3 + ADDRESS_BITS;
 
 /// The size of the reference count, which precedes a block's bytes.

@@ -95,12 +95,12 @@ impl Segment {
     pub(super) fn insert<T>(
         &mut self,
         key: Key,
-        new: New,
+        new: &New,
         tally: &mut Tally,
         see_old: impl FnOnce(Record) -> T,
     ) -> Option<T> {
         let expiring = tally.expiring();
-        tally.add(&new);
+        tally.add(new);
         let Some((place, old)) = self.find(key) else {
             self.follow(expiring, tally);
             self.add(key, new, tally);
@@ -109,7 +109,7 @@ impl Segment {
         tally.remove(old);
         let (old_len, old_expiry, seen) = (old.packed_len(), old.expires_at().unwrap_or(NEVER), see_old(old));
         self.follow(expiring, tally);
-        if !self.blocks.overwrite(place, (old_len, old_expiry), &new) {
+        if !self.blocks.overwrite(place, (old_len, old_expiry), new) {
             self.move_record(Entry::new(key.hash, place), old_len, new, tally);
         }
         Some(seen)
@@ -132,16 +132,17 @@ impl Segment {
 
     /// Stores `new` elsewhere than the record that it replaces.
     #[inline(never)]
-    fn move_record(&mut self, old: Entry, old_len: usize, new: New, tally: &mut Tally) {
-        self.blocks.release(old.place(), old_len, tally);
+    fn move_record(&mut self, old: Entry, old_len: usize, new: &New, tally: &mut Tally) {
+        // In this order, the record takes the hole that was prefetched, and its old cell takes that hole's place in the list.
         self.index.replace(old, Entry::new(old.position(), self.blocks.add(new, old_len, tally)));
+        self.blocks.release(old.place(), old_len, tally);
         if self.blocks.is_sparse(old.place().block()) {
             self.empty_page(old.place().block(), tally);
         }
     }
 
     #[inline(never)]
-    fn add(&mut self, key: Key, new: New, tally: &mut Tally) {
+    fn add(&mut self, key: Key, new: &New, tally: &mut Tally) {
         self.reserve(1, tally);
         self.len += 1;
         self.index.insert(Entry::new(key.hash, self.blocks.add(new, 0, tally)));

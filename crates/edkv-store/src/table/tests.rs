@@ -200,6 +200,29 @@ fn values_of_changing_size_take_holes_and_seldom_move_their_neighbours() {
     assert!(moved < 2000 / 10 && table.memory() < 20_000 * 265, "{moved}, {}", table.memory() / 20_000);
 }
 
+/// Each record could take the hole that another has just left, and keep nearly half of that as padding.
+#[test]
+fn values_that_all_shrink_give_most_of_their_memory_back() {
+    let mut table = filled(20_000, &[0; 300]);
+    (0..20_000).for_each(|number| _ = set(&mut table, key(number).as_bytes(), Some((&[1; 150], None))));
+    assert!(table.memory() < 20_000 * 265, "{}", table.memory() / 20_000);
+}
+
+#[test]
+fn a_value_in_a_cell_that_is_much_too_large_keeps_it_unless_it_shrinks() {
+    let mut table = filled(300, &[0; 300]);
+    let write = |table: &mut Table, number, len| {
+        set(table, key(number).as_bytes(), Some((&[1; 300][..len], None)));
+        table.get(table.key(key(number).as_bytes())).unwrap().key().as_ptr()
+    };
+    let (large, _) = (write(&mut table, 200, 300), write(&mut table, 1000, 170));
+    set(&mut table, key(200).as_bytes(), None);
+    assert_eq!(write(&mut table, 1001, 160), large);
+    set(&mut table, key(1000).as_bytes(), None);
+    assert!([160, 162, 162].map(|len| write(&mut table, 1001, len)) == [large; 3]);
+    assert_ne!(write(&mut table, 1001, 161), large);
+}
+
 /// The positions are so few that many keys share each, and their entries fill several buckets.
 #[test]
 fn keys_with_one_position_are_told_apart() {

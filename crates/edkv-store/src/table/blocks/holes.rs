@@ -1,66 +1,63 @@
-//! The cells that records have left in a segment's pages, by size.
+//! The cells that records have left in a segment's pages.
 //!
 //! A record takes the smallest hole that fits. Holes are never split or joined: when values keep changing size, a segment
-//! soon has a few more cells than records, of the sizes that the values have, and then nothing is compacted.
+//! soon has a few more cells than records, of the sizes that the values have, and then little is compacted.
+//!
+//! The list is short and in no order. A search is a few vector instructions and no branch, and a change moves no other hole.
 
 use triomphe::Arc;
 
 use crate::table::Tally;
-use crate::table::place::{ADDRESS_BITS, COUNT_BYTES, Place};
+use crate::table::place::{COUNT_BYTES, Place};
 use crate::table::prefetch::{LINE_BYTES, Sink};
 
-const LIST_BYTES: usize = 512;
-const CAPACITY: usize = (LIST_BYTES - COUNT_BYTES) / size_of::<u32>() - 1;
-/// Each of a search's three steps chooses one part in so many.
-const FAN_OUT: usize = 5;
-const _: () = assert!(FAN_OUT.pow(3) == CAPACITY);
-const NO_HOLE: u32 = u32::MAX;
+const LIST_BYTES: usize = 256;
+const CAPACITY: usize = 48;
+const LANES: usize = 8;
+const SIGN: u16 = 1 << (u16::BITS - 1);
+const RANK_BITS: u32 = CAPACITY.next_power_of_two().ilog2();
+/// No cell is larger.
+pub(super) const LARGEST_HOLE: usize = u16::MAX as usize >> RANK_BITS;
+const _: () = assert!(COUNT_BYTES + size_of::<List>() <= LIST_BYTES);
 
 #[derive(Clone)]
 struct List {
-    /// Each hole is its size, and then its address. They ascend, and [`NO_HOLE`] fills the rest.
-    holes: [u32; CAPACITY],
-    len: u32,
+    /// Each tag is a hole's size, and then its rank in these arrays. A size of 0 is no hole.
+    tags: [u16; CAPACITY],
+    offsets: [u16; CAPACITY],
+    blocks: [u8; CAPACITY],
+    /// The rank of the hole that was removed last, unless one has been added since.
+    vacant: Option<u8>,
 }
 
 impl List {
-    /// How many holes are less than `hole`. A step's loads wait for nothing but the last step, and no branch depends on them.
-    #[inline(always)]
-    fn rank_of(&self, hole: u32) -> usize {
-        let step = |first: usize, part: usize| {
-            first + part * (1..FAN_OUT).filter(|number| self.holes[first + number * part - 1] < hole).count()
-        };
-        let last = step(step(step(0, FAN_OUT * FAN_OUT), FAN_OUT), 1);
-        last + usize::from(self.holes[last] < hole)
+    #[cold]
+    fn new(tally: &mut Tally) -> Arc<Self> {
+        tally.pages += LIST_BYTES;
+        Arc::new(Self { tags: std::array::from_fn(|rank| rank as u16), offsets: [0; _], blocks: [0; _], vacant: None })
     }
 
+    /// The size and the rank of the smallest hole of at least `size` bytes.
     #[inline(always)]
-    fn insert(&mut self, hole: u32) {
-        if (self.len as usize) < CAPACITY {
-            let rank = self.rank_of(hole);
-            self.holes.copy_within(rank..self.len as usize, rank + 1);
-            (self.holes[rank], self.len) = (hole, self.len + 1);
+    fn least_from(&self, size: usize) -> Option<(usize, usize)> {
+        let wanted = (size << RANK_BITS) as u16;
+        // A lesser tag wraps around, and so comes after all the others. Every x86 has a minimum of signed lanes.
+        let (bias, mut least) = (wanted ^ SIGN, [i16::MAX; LANES]);
+        for tags in self.tags.as_chunks::<LANES>().0 {
+            least = std::array::from_fn(|lane| least[lane].min(tags[lane].wrapping_sub(bias).cast_signed()));
         }
+        let excess = least.into_iter().fold(i16::MAX, i16::min).cast_unsigned() ^ SIGN;
+        let tag = usize::from(wanted.checked_add(excess)?);
+        Some((tag >> RANK_BITS, tag % (1 << RANK_BITS)))
     }
 
     #[inline(always)]
-    fn remove(&mut self, rank: usize) {
-        self.holes.copy_within(rank + 1..self.len as usize, rank);
-        self.len -= 1;
-        self.holes[self.len as usize] = NO_HOLE;
-    }
-
-    fn retain(&mut self, is_kept: impl Fn(u32) -> bool) {
-        for rank in 0..std::mem::take(&mut self.len) {
-            let hole = self.holes[rank as usize];
-            self.holes[self.len as usize] = hole;
-            self.len += u32::from(is_kept(hole));
-        }
-        self.holes[self.len as usize..].fill(NO_HOLE);
+    fn set_size(&mut self, rank: usize, size: usize) {
+        self.tags[rank] = (size << RANK_BITS | rank) as u16;
     }
 }
 
-/// A hole that the list has no room for is not used again.
+/// A full list forgets its smallest hole, which the fewest records could take. That hole is not used again.
 #[derive(Clone, Default)]
 pub(super) struct Holes(Option<Arc<List>>);
 
@@ -68,7 +65,8 @@ pub(super) struct Holes(Option<Arc<List>>);
 #[derive(Clone, Copy)]
 pub(super) struct Hole {
     rank: usize,
-    pub place: Place,
+    pub block: usize,
+    pub offset: usize,
     pub size: usize,
 }
 
@@ -78,38 +76,41 @@ impl Holes {
         if self.0.is_some() { LIST_BYTES } else { 0 }
     }
 
-    /// The smallest hole of at least `size` bytes.
-    #[inline]
+    /// The smallest hole of at least `size` bytes, which must be from 1 to [`LARGEST_HOLE`].
+    #[inline(always)]
     pub(super) fn best(&self, size: usize) -> Option<Hole> {
         let list = self.0.as_ref()?;
-        let rank = list.rank_of((size as u32) << ADDRESS_BITS);
-        let &hole = list.holes.get(rank).filter(|&&hole| hole != NO_HOLE)?;
-        let size = (hole >> ADDRESS_BITS) as usize;
-        Some(Hole { rank, place: Place::cell(Place(hole).block(), Place(hole).offset(), size), size })
+        let (size, rank) = list.least_from(size)?;
+        Some(Hole { rank, block: list.blocks[rank].into(), offset: list.offsets[rank].into(), size })
     }
 
     /// `hole` is what [`Self::best`] has just returned.
-    #[inline]
+    #[inline(always)]
     pub(super) fn remove(&mut self, hole: Hole) {
-        if let Some(list) = &mut self.0 {
-            Arc::make_mut(list).remove(hole.rank);
+        if let Some(list) = self.0.as_mut().map(Arc::make_mut) {
+            list.set_size(hole.rank, 0);
+            list.vacant = Some(hole.rank as u8);
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn add(&mut self, place: Place, size: usize, tally: &mut Tally) {
-        let list = Arc::make_mut(self.0.get_or_insert_with(|| {
-            tally.pages += LIST_BYTES;
-            Arc::new(List { holes: [NO_HOLE; _], len: 0 })
-        }));
-        let hole = ((size as u32) << ADDRESS_BITS) + place.0 % (1 << ADDRESS_BITS);
-        list.insert(hole);
+        let list = Arc::make_mut(self.0.get_or_insert_with(|| List::new(tally)));
+        let least = match list.vacant.take() {
+            Some(rank) => Some((0, rank.into())),
+            None => list.least_from(0),
+        };
+        if let Some((_, rank)) = least.filter(|&(least, _)| least < size) {
+            list.set_size(rank, size);
+            (list.blocks[rank], list.offsets[rank]) = (place.block() as u8, place.offset() as u16);
+        }
     }
 
     /// Forgets the holes in `block`.
     pub(super) fn forget(&mut self, block: usize) {
-        if let Some(list) = &mut self.0 {
-            Arc::make_mut(list).retain(|hole| Place(hole).block() != block);
+        let Some(list) = self.0.as_mut().map(Arc::make_mut) else { return };
+        for (tag, &its_block) in list.tags.iter_mut().zip(&list.blocks) {
+            *tag = if usize::from(its_block) == block { *tag % (1 << RANK_BITS) } else { *tag };
         }
     }
 
@@ -125,25 +126,37 @@ impl Holes {
 mod tests {
     use super::*;
 
+    /// The model has each hole's size, block and offset. A full list may forget any one of its smallest holes.
     #[test]
-    fn a_list_is_a_sorted_vector_of_bounded_length() {
-        let (mut rng, mut model) = (fastrand::Rng::with_seed(1), Vec::new());
-        let mut list = List { holes: [NO_HOLE; _], len: 0 };
+    fn a_list_keeps_the_largest_holes_and_gives_the_smallest_that_fits() {
+        let (mut rng, mut model) = (fastrand::Rng::with_seed(1), Vec::<(usize, usize, usize)>::new());
+        let (mut holes, mut tally) = (Holes::default(), Tally::default());
+        let all = |mut holes: Holes| {
+            let taken = std::iter::from_fn(|| holes.best(1).inspect(|&hole| holes.remove(hole)));
+            Vec::from_iter(taken.map(|hole| (hole.size, hole.block, hole.offset)))
+        };
         for _ in 0..20_000 {
-            let hole = rng.u32(..1000);
-            let rank = model.partition_point(|&other| other < hole);
-            assert_eq!((list.rank_of(hole), list.rank_of(1000)), (rank, model.len()));
-            if rng.u8(..) == 0 {
-                list.retain(|other| other % 3 == 0);
-                model.retain(|other| other % 3 == 0);
-            } else if rank < model.len() && rng.u8(..4) == 0 {
-                list.remove(rank);
-                model.remove(rank);
+            let size = [1, LARGEST_HOLE, rng.usize(1..20), rng.usize(1..=LARGEST_HOLE)][rng.usize(..4)];
+            let (block, offset, best) = (rng.usize(..8) * 36 + 3, rng.usize(..3500), holes.best(size));
+            let sizes = model.iter().map(|&(size, ..)| size);
+            assert_eq!(best.map(|hole| hole.size), sizes.filter(|&other| other >= size).min());
+            if rng.u8(..20) == 0 {
+                holes.forget(block);
+                model.retain(|hole| hole.1 != block);
+            } else if let Some(best) = best.filter(|_| rng.u8(..3) == 0) {
+                holes.remove(best);
+                model.remove(model.binary_search(&(best.size, best.block, best.offset)).unwrap());
             } else {
-                list.insert(hole);
-                model.splice(rank..rank, (model.len() < CAPACITY).then_some(hole));
+                holes.add(Place::cell(block, offset, size), size, &mut tally);
+                model.push((size, block, offset));
+                model.sort_unstable();
             }
-            assert_eq!(list.holes[..list.len as usize], model);
+            let (listed, kept) = (all(holes.clone()), &model[model.len().saturating_sub(CAPACITY)..]);
+            assert!(listed.iter().map(|it| it.0).eq(kept.iter().map(|it| it.0)));
+            assert!(listed.iter().all(|hole| model.contains(hole)));
+            model = listed;
+            model.sort_unstable();
         }
+        assert_eq!(tally.pages, holes.memory());
     }
 }

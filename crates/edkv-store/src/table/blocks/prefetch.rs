@@ -1,6 +1,6 @@
 //! The blocks' part of [prefetching](crate::table::prefetch).
 
-use super::{Block, Blocks, MAX_PAGED_BYTES, Note, cell};
+use super::{Block, Blocks, Listed, MAX_PAGED_BYTES};
 use crate::record::Indexed;
 use crate::table::place::{COUNT_BYTES, Place};
 use crate::table::prefetch::{LINE_BYTES, Sink, fetch};
@@ -18,7 +18,7 @@ impl Blocks {
     /// Prefetches the list of blocks, if it has at most `most_lines`. Returns whether it has.
     #[inline(always)]
     pub(in crate::table) fn prefetch_list(&self, most_lines: usize, sink: &mut impl Sink) -> bool {
-        let lines = (COUNT_BYTES + size_of_val(&*self.all)).div_ceil(LINE_BYTES);
+        let lines = self.list_memory().div_ceil(LINE_BYTES);
         if lines <= most_lines {
             sink.want_lines(self.all.heap_ptr(), lines);
         }
@@ -34,8 +34,7 @@ impl Blocks {
     /// Prefetches what the list says of one block.
     #[inline(always)]
     pub(in crate::table) fn prefetch_in_list(&self, block: usize, sink: &mut impl Sink) {
-        let block = self.all.as_ptr().cast::<Block>().wrapping_add(block);
-        sink.want_bytes(block, size_of::<Block>());
+        sink.want_line(self.all.as_ptr().cast::<Listed>().wrapping_add(block));
     }
 
     #[inline(always)]
@@ -46,7 +45,7 @@ impl Blocks {
     /// Prefetches the record at `place`, which may be stale. A write also checks the block's reference count.
     #[inline(always)]
     pub(in crate::table) fn prefetch_record(&self, place: Place, is_write: bool, sink: &mut impl Sink) {
-        match self.all.get(place.block()) {
+        match self.all.get(place.block()).map(|it| &it.block) {
             Some(Block::Bytes(page)) if place.is_cell() => {
                 sink.want_lines(page[..].as_ptr().wrapping_add(place.offset()), place.lines());
                 if is_write {
@@ -66,7 +65,7 @@ impl Blocks {
     /// Where the list has the block of `place`, and where the record begins.
     #[inline(always)]
     pub(in crate::table) fn addresses_of(&self, place: Place) -> Option<(usize, usize)> {
-        let block = self.all.get(place.block())?;
+        let block = &self.all.get(place.block())?.block;
         let record = match block {
             Block::Bytes(bytes) => bytes[..].as_ptr().addr() + place.offset(),
             Block::Indexed(record) => record.as_ref()?.heap_ptr().addr(),
@@ -75,26 +74,20 @@ impl Blocks {
     }
 
     /// Where a new record of `len` bytes would go.
-    #[inline]
+    #[inline(always)]
     pub(in crate::table) fn likely_new_place(&self, len: usize) -> Place {
-        let len = len.min(MAX_PAGED_BYTES);
-        let hole = self.holes.best(len).filter(|hole| cell::suits(hole.size, len));
-        hole.map_or_else(|| Place::cell(self.open.into(), self.end.into(), len), |hole| hole.place)
-    }
-
-    /// Prefetches what it takes to move a record from `old` to `new`.
-    #[inline]
-    pub(in crate::table) fn prefetch_move(&self, old: Option<Place>, new: Place, sink: &mut impl Sink) {
-        self.prefetch_record(new, true, sink);
-        sink.want_line(self.notes.heap_ptr());
-        for place in [old.unwrap_or(new), new] {
-            sink.want_bytes(self.notes.as_ptr().cast::<Note>().wrapping_add(place.block()), size_of::<Note>());
+        if len > MAX_PAGED_BYTES {
+            return Place::whole((self.first_vacant as u8).into());
+        }
+        match self.hole_for(len, len.max(1)) {
+            Some(hole) => Place::cell(hole.block, hole.offset, len),
+            None => Place::cell(self.open.into(), self.end.into(), len),
         }
     }
 
     /// Prefetches the wanted pages whole, and the start of the other wanted blocks.
     pub(in crate::table) fn prefetch_where(&self, is_wanted: impl Fn(usize) -> bool) {
-        for (_, (block, note)) in self.all.iter().zip(self.notes.iter()).enumerate().filter(|(at, _)| is_wanted(*at)) {
+        for (_, Listed { block, note }) in self.all.iter().enumerate().filter(|(at, _)| is_wanted(*at)) {
             match block {
                 Block::Bytes(it) => fetch(it.heap_ptr(), COUNT_BYTES + usize::from(note.cell_bytes + note.hole_bytes)),
                 Block::Indexed(Some(record)) => fetch(record.heap_ptr(), 1),

@@ -2,7 +2,7 @@
 //!
 //! A hole still has the bytes of its last record, so each cell of a page leads to the next.
 
-use super::{Block, Blocks, PAGE_BYTES, cell};
+use super::{Block, Blocks, Listed, PAGE_BYTES, cell};
 use crate::record::{Packed, Record};
 use crate::table::index::Index;
 use crate::table::place::Place;
@@ -34,7 +34,7 @@ impl Walk {
     }
 
     fn prefetch(&self, block: usize) {
-        match self.blocks.all.get(block) {
+        match self.blocks.all.get(block).map(|it| &it.block) {
             Some(Block::Bytes(bytes)) => fetch(bytes.heap_ptr(), bytes.len().min(PAGE_BYTES)),
             Some(Block::Indexed(Some(record))) => fetch(record.heap_ptr(), 1),
             Some(Block::Indexed(None)) | None => {}
@@ -44,7 +44,7 @@ impl Walk {
     /// Where the current page's cells and holes end, or 0 if the block is no page.
     #[inline(always)]
     fn end_of_page(&self) -> usize {
-        let note = self.blocks.notes[self.block];
+        let note = self.blocks.all[self.block].note;
         (note.cell_bytes + note.hole_bytes).into()
     }
 
@@ -56,7 +56,7 @@ impl Walk {
     /// Goes on to a record, unless the walk is at one. Returns false if none is left.
     #[inline]
     pub(in crate::table) fn find_next(&mut self) -> bool {
-        while let Some(block) = self.blocks.all.get(self.block) {
+        while let Some(Listed { block, .. }) = self.blocks.all.get(self.block) {
             match (block, self.end_of_page()) {
                 (Block::Indexed(None), _) => {}
                 (_, 0) if self.offset == 0 => return true,
@@ -80,14 +80,16 @@ impl Walk {
     pub(in crate::table) fn take(&mut self) -> Record<'_> {
         let record = self.blocks.get(Place::cell(self.block, self.offset, 0));
         self.offset =
-            if let Block::Bytes(bytes) = &self.blocks.all[self.block] { ends(bytes, self.offset).1 } else { 1 };
+            if let Block::Bytes(bytes) = &self.blocks.all[self.block].block { ends(bytes, self.offset).1 } else { 1 };
         record
     }
 
     /// Appends the rest of the current page's records to `chunk`, until it has `bytes`. Returns false if the record that
     /// [`Self::find_next`] has found is in no page.
     pub(in crate::table) fn append_paged(&mut self, bytes: usize, chunk: &mut Vec<u8>) -> bool {
-        let (Block::Bytes(page), end @ 1..) = (&self.blocks.all[self.block], self.end_of_page()) else { return false };
+        let (Block::Bytes(page), end @ 1..) = (&self.blocks.all[self.block].block, self.end_of_page()) else {
+            return false;
+        };
         // Records that touch are copied together.
         let (mut uncopied, mut offset) = (self.offset, self.offset);
         while offset < end && chunk.len() + (offset - uncopied) < bytes {
