@@ -11,7 +11,7 @@ use crate::glob;
 use crate::work::Work;
 
 /// A value of the setting `durable_keys`, and the users for whom every key matches.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 pub struct DurableRule {
     /// A leader logs no rule in place of one with a higher version.
     pub version: u64,
@@ -21,6 +21,19 @@ pub struct DurableRule {
     pub users: String,
     /// Whether the setting `durability` is `remote`. Only cluster version 4 has that.
     pub is_remote: bool,
+}
+
+/// Each step of each replica compares rules, which are mostly empty. Comparing two empty strings calls `memcmp` on unmapped
+/// addresses, which takes some processors hundreds of cycles.
+impl PartialEq for DurableRule {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        let Self { version, patterns, users, is_remote } = self;
+        let is_same = |one: &str, other: &str| if one.is_empty() { other.is_empty() } else { one == other };
+        (*version, *is_remote) == (other.version, other.is_remote)
+            && is_same(patterns, &other.patterns)
+            && is_same(users, &other.users)
+    }
 }
 
 /// The last line of a body whose rule [is remote](DurableRule::is_remote).
@@ -291,5 +304,18 @@ mod tests {
             assert!(copy.has_durable_user("billing") && !copy.has_durable_user("bill"));
             assert_eq!(DurableRule::in_chunk(&chunk).as_ref(), Some(&rule));
         }
+    }
+
+    #[test]
+    fn rules_are_equal_only_if_every_part_is() {
+        let texts = ["", "a", "b"].into_iter().flat_map(|patterns| ["", "a"].map(|users| (patterns, users)));
+        let all = Vec::from_iter(texts.flat_map(|it| [(0, false, it), (0, true, it), (1, false, it)]));
+        let rule = |&(version, is_remote, (patterns, users)): &(u64, bool, (&str, &str))| DurableRule {
+            version,
+            patterns: patterns.into(),
+            users: users.into(),
+            is_remote,
+        };
+        assert!(all.iter().all(|one| all.iter().all(|other| (rule(one) == rule(other)) == (one == other))));
     }
 }
