@@ -2,6 +2,8 @@
 
 2027-01-08
 
+The list of holes is now shorter, and in no order: see [Cheaper moves](3900-cheaper-moves.md).
+
 ## The problem
 
 Real pings change size. With values of 50 to 300 bytes, most puts moved their record to the open page, and every ninth emptied a page. That cost three times a plain overwrite.
