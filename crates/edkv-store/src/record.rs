@@ -257,7 +257,7 @@ impl<'a> Record<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn unpack(bytes: &[u8]) -> Change<'_> {
     Change::take(bytes).expect(WELL_FORMED).0
 }

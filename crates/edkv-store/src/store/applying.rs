@@ -5,8 +5,9 @@ use smallvec::SmallVec;
 use super::{CommitError, Store};
 use crate::effect::{Change, DecodeError, Kind, decode, decode_checked};
 use crate::garbage::Garbage;
+use crate::record::unpack;
 use crate::table::prefetch::{BATCH_KEYS, Prefetch, fetch, prefetch_all};
-use crate::table::{Key, Table, slot_of};
+use crate::table::{Key, Run, Table};
 use crate::types::prefetch_edits;
 use crate::undo::{Target, Undo};
 use crate::work::Work;
@@ -24,6 +25,12 @@ struct Decoded<'a> {
 }
 
 impl<'a> Decoded<'a> {
+    /// A change in a snapshot, which has been validated.
+    #[inline(always)]
+    fn of_snapshot(hash: u64, encoded: &'a [u8]) -> Self {
+        Self { change: unpack(encoded), hash, encoded, index: 0 }
+    }
+
     #[inline(always)]
     fn key(&self) -> Key<'a> {
         Key { hash: self.hash, bytes: self.change.key }
@@ -34,6 +41,9 @@ impl<'a> Decoded<'a> {
         self.change.apply(Target::for_good(table, self.key()), self.encoded)
     }
 }
+
+/// A change in a snapshot, and the hash of its key. Decoding the change again costs less than keeping its parts.
+type Hashed<'a> = (u64, &'a [u8]);
 
 impl Store {
     /// Applies [validated](crate::validate) effects that were not speculative here, much faster than one at a time. Stops
@@ -126,34 +136,42 @@ impl Store {
 
     /// Loads one chunk of a snapshot. The store must hold nothing but earlier chunks. Without a feed, any order will do.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
-        let (table, mut changes) = (&self.keyspace.table, Vec::new());
+        let (table, mut changes, mut has_only_strings) = (&self.keyspace.table, Vec::new(), true);
         decode_checked(chunk, |change, encoded| {
-            changes.push(Decoded { change, hash: table.key(change.key).hash, encoded, index: 0 })
+            has_only_strings &= change.kind == Kind::String;
+            changes.push((table.key(change.key).hash, encoded));
         })?;
-        let mut of_keys = Vec::with_capacity(changes.len());
-        for decoded @ Decoded { change, .. } in &changes {
-            self.version = self.version.max(change.kind.version());
-            self.watched_slots.apply(change);
-            self.durable_keys.apply(change);
-            if change.kind == Kind::Feed {
-                self.feed.load(change.body, &mut Garbage::default());
-            } else if change.kind == Kind::Ceiling {
-                self.ceiling.load(change.body);
-            } else if change.kind == Kind::Role {
-                self.role.apply(change);
-            } else if change.kind == Kind::Once {
-                self.keyspace.ids.apply(self.keyspace.table.hasher(), change, decoded.encoded);
-            } else if change.kind.is_of_standbys() {
-                self.load_relayed(change);
-            } else if change.kind == Kind::Split {
-                crate::Decision::from_body(change.body).into_iter().for_each(|it| self.splits.note(it));
-            } else {
-                of_keys.push(decoded);
-            }
+        if has_only_strings {
+            self.version = self.version.max(Kind::String.version());
+        } else {
+            changes.retain(|(_, encoded)| self.load_unless_of_a_key(&unpack(encoded), encoded));
         }
-        self.ceiling.is_loaded |= !of_keys.is_empty();
-        load(&mut self.keyspace.table, of_keys);
+        self.ceiling.is_loaded |= !changes.is_empty();
+        load(&mut self.keyspace.table, &changes);
         Ok(())
+    }
+
+    /// Returns whether the change is left for the table.
+    fn load_unless_of_a_key(&mut self, change: &Change, encoded: &[u8]) -> bool {
+        self.version = self.version.max(change.kind.version());
+        self.watched_slots.apply(change);
+        self.durable_keys.apply(change);
+        if change.kind == Kind::Feed {
+            self.feed.load(change.body, &mut Garbage::default());
+        } else if change.kind == Kind::Ceiling {
+            self.ceiling.load(change.body);
+        } else if change.kind == Kind::Role {
+            self.role.apply(change);
+        } else if change.kind == Kind::Once {
+            self.keyspace.ids.apply(self.keyspace.table.hasher(), change, encoded);
+        } else if change.kind.is_of_standbys() {
+            self.load_relayed(change);
+        } else if change.kind == Kind::Split {
+            crate::Decision::from_body(change.body).into_iter().for_each(|it| self.splits.note(it));
+        } else {
+            return true;
+        }
+        false
     }
 }
 
@@ -168,20 +186,19 @@ fn fetch_ahead_of(effect: &[u8]) {
     }
 }
 
-/// Applies `changes` slot by slot. A snapshot's segments come in the order of their slots, but a segment's keys do not.
-fn load(table: &mut Table, mut changes: Vec<&Decoded>) {
-    // Only these involve a key other than their own.
-    if !changes.iter().any(|it| matches!(it.change.kind, Kind::Copy | Kind::Clear)) {
-        changes.sort_by_key(|it| slot_of(it.hash));
-    }
-    for slot in changes.chunk_by(|one, next| slot_of(one.hash) == slot_of(next.hash)) {
-        table.begin_slot(slot[0].key(), slot.len(), |table| _ = slot[0].apply(table));
-        for batch in slot[1..].chunks(BATCH_KEYS) {
-            // A slot that fills a whole chunk is too large to stay in the cache.
-            if 2 * slot.len() > changes.len() {
-                prefetch(table, batch.iter().copied());
+fn load(table: &mut Table, changes: &[Hashed]) {
+    let apply = |table: &mut Table, &(hash, encoded): &Hashed| _ = Decoded::of_snapshot(hash, encoded).apply(table);
+    for run in Run::all_of(changes.iter().map(|&(hash, _)| hash)) {
+        let (first, rest) = changes[run.keys.clone()].split_first().expect("no run is empty");
+        run.begin(table, first.0, |table| apply(table, first));
+        if run.is_scattered() {
+            for batch in rest.chunks(BATCH_KEYS) {
+                let batch = Vec::from_iter(batch.iter().map(|&(hash, encoded)| Decoded::of_snapshot(hash, encoded)));
+                prefetch(table, batch.iter());
+                batch.iter().for_each(|decoded| _ = decoded.apply(table));
             }
-            batch.iter().for_each(|decoded| _ = decoded.apply(table));
+        } else {
+            rest.iter().for_each(|change| apply(table, change));
         }
     }
 }

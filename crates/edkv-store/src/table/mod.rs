@@ -12,6 +12,7 @@ mod blocks;
 mod branch;
 mod changes;
 mod index;
+mod loading;
 mod node;
 mod place;
 pub(crate) mod prefetch;
@@ -30,6 +31,7 @@ use triomphe::Arc;
 pub(crate) use self::blocks::{MAX_PAGED_BYTES, suits_block};
 pub(crate) use self::changes::Filter;
 use self::changes::{Tracking, stored_bytes};
+pub(crate) use self::loading::Run;
 use self::node::{Contents, Node};
 pub(crate) use self::reader::Reader;
 pub(crate) use self::relocate::LARGEST_RELOCATED_BYTES;
@@ -191,19 +193,6 @@ impl Table {
         }
         self.mark(key.hash, old_bytes);
         seen
-    }
-
-    /// Makes room for `count` new keys in the slot of `first`, and has `set` add that one. Slots that come in order then
-    /// fill one segment after another, and none is split.
-    pub(crate) fn begin_slot(&mut self, first: Key, count: usize, set: impl FnOnce(&mut Self)) {
-        let start = first.hash & !(u64::MAX >> SLOT_BITS);
-        if self.root.segment(start).is_some_and(|it| !it.has_room_for(count) && it.ends_before(start)) {
-            self.root.cut(start, &mut self.tally);
-        }
-        set(self);
-        if let Some(segment) = self.root.segment_mut(first.hash) {
-            segment.reserve(count - 1, &mut self.tally);
-        }
     }
 
     /// Edits the record at `key` in place, if it is [indexed](Record::Indexed). Whatever is shared is copied first.

@@ -7,7 +7,7 @@ use super::{Key, New, Tally};
 use crate::record::{Indexed, Kept, NEVER, Record};
 
 /// These bound the work of splitting a segment, of writing to a shared one, and of searching one for expired keys.
-const MAX_RECORDS: usize = Index::capacity_of(8 << 10);
+pub(super) const MAX_RECORDS: usize = Index::capacity_of(8 << 10);
 const MAX_BLOCKS: usize = 128;
 
 /// A segment in a table has at least one record.
@@ -46,8 +46,10 @@ impl Segment {
         self.index.memory() + self.blocks.copied_by_a_write()
     }
 
+    /// Whether `more` records like those that it has would leave the segment whole.
     pub(super) fn has_room_for(&self, more: usize) -> bool {
-        usize::from(self.len) + more <= MAX_RECORDS
+        let len = usize::from(self.len);
+        len + more <= MAX_RECORDS && self.blocks.len() * (len + more) <= MAX_BLOCKS * len
     }
 
     pub(super) fn ends_before(&self, position: u64) -> bool {

@@ -231,27 +231,60 @@ fn a_branch_that_has_skipped_digits_makes_way_for_other_slots() {
     }
 }
 
-#[test]
-fn slots_that_come_in_order_fill_segments_without_copying() {
-    let (source, mut table, mut model) = (filled(100_000, b"v"), Table::of_keys(Hasher { seed: 2 }), Model::new());
-    let keys: Vec<_> = source.records_from(0).map(|(_, record)| record.key()).collect();
+/// Loads the keys of `source` in the order of a snapshot. Returns the table, and how many records have moved meanwhile.
+fn load(source: Table, seed: u64, keys_per_chunk: usize) -> (Table, usize) {
+    let (mut table, mut model, mut keys) = (Table::of_keys(Hasher { seed }), Model::new(), Vec::new());
+    let mut reader = source.into_reader();
+    while let Some(record) = reader.next() {
+        keys.push(record.key().to_vec());
+        model.insert(record.key().into(), value(record));
+    }
     let address = |table: &Table, key: &[u8]| table.get(table.key(key)).unwrap().key().as_ptr();
     let mut addresses = Vec::new();
-    for slot in keys.chunk_by(|one, next| edkv_wire::slot(one) == edkv_wire::slot(next)) {
-        table.begin_slot(table.key(slot[0]), slot.len(), |table| _ = set(table, slot[0], Some((b"v", None))));
-        slot[1..].iter().for_each(|key| _ = set(&mut table, key, Some((b"v", None))));
-        addresses.extend(slot.iter().map(|key| address(&table, key)));
-        model.extend(slot.iter().map(|&key| (key.into(), (b"v".into(), None))));
+    for chunk in keys.chunks(keys_per_chunk) {
+        let hashes = Vec::from_iter(chunk.iter().map(|key| table.key(key).hash));
+        for run in Run::all_of(hashes.iter().copied()) {
+            let mut add = |table: &mut Table, key: &Vec<u8>| {
+                set(table, key, Some((&model[key].0, None)));
+                addresses.push(address(table, key));
+            };
+            run.begin(&mut table, hashes[run.keys.start], |table| add(table, &chunk[run.keys.start]));
+            chunk[run.keys][1..].iter().for_each(|key| add(&mut table, key));
+        }
     }
-    assert!(keys.iter().map(|key| address(&table, key)).eq(addresses));
-    check(table, model);
+    let moved = keys.iter().zip(addresses).filter(|&(key, first)| address(&table, key) != first).count();
+    check(table.clone(), model);
+    (table, moved)
+}
+
+#[test]
+fn slots_that_come_in_order_fill_segments_without_copying() {
+    assert_eq!(load(filled(100_000, b"v"), 2, usize::MAX).1, 0);
+}
+
+#[test]
+fn slots_of_any_size_are_loaded_with_little_copying_and_into_no_more_memory() {
+    for (tags, value_bytes) in [(1, 1), (3, 180), (60, 180), (200, 1), (3, 700), (50_000, 30)] {
+        let mut source = Table::of_keys(Hasher { seed: 1 });
+        for number in 0..60_000 {
+            let key = format!("{{{}}}{number}", number % tags);
+            set(&mut source, key.as_bytes(), Some((&vec![1; value_bytes], None)));
+        }
+        let (loaded, moved) = load(source.clone(), 1, (256 << 10) / (value_bytes + 12));
+        assert!(moved < 60_000 / 10, "{moved} moved, with {tags} tags and {value_bytes} bytes");
+        assert!(loaded.memory() <= source.memory() + source.memory() / 50, "{tags} tags and {value_bytes} bytes");
+        // Another seed, or tiny chunks, may only cost time.
+        load(source.clone(), 2, 1000);
+        load(source, 1, 3);
+    }
 }
 
 #[test]
 fn room_that_is_made_for_a_slot_without_keys_leaves_no_empty_branch() {
     let (mut table, random) = (filled(1, b"v"), &mut fastrand::Rng::with_seed(1));
     for name in (1..100).map(key) {
-        table.begin_slot(table.key(name.as_bytes()), 1000, |_| ());
+        let hash = table.key(name.as_bytes()).hash;
+        Run::all_of(std::iter::repeat_n(hash, 1000))[0].begin(&mut table, hash, |_| ());
         assert!((0..20).all(|_| table.any(random).is_some()));
     }
     check(table, [(key(0).into_bytes(), (b"v".into(), None))].into());

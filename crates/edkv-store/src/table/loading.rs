@@ -1,0 +1,67 @@
+//! Filling a table from a snapshot, so that no segment is split and no record is copied twice.
+//!
+//! A snapshot has one segment after another in the order of their positions, and each segment's keys in no order. It does
+//! not say where a segment ends, but the positions do: all keys before that point are less than all keys after it. The keys
+//! between two such points are a *run*. A run that would overfill the last segment begins a new one.
+//!
+//! With another seed, only the slots are in order, and a slot that needs several segments is built by splitting. Any order
+//! gives the right table.
+
+use std::ops::Range;
+
+use super::segment::MAX_RECORDS;
+use super::{POSITION_BITS, SLOT_BITS, Table};
+
+/// What a run is taken to have, if it may go on in the next chunk.
+const USUAL_RECORDS: usize = MAX_RECORDS * 2 / 3;
+
+/// Some consecutive keys of a chunk.
+pub(crate) struct Run {
+    /// Their numbers in the chunk.
+    pub keys: Range<usize>,
+    /// The roundest position that divides them from the earlier ones. A trie needs the fewest digits for that.
+    start: u64,
+    is_last: bool,
+}
+
+impl Run {
+    /// Divides the keys with these `hashes` into runs.
+    pub(crate) fn all_of(hashes: impl DoubleEndedIterator<Item = u64> + ExactSizeIterator + Clone) -> Vec<Self> {
+        let positions = hashes.map(|hash| hash & u64::MAX << (u64::BITS - POSITION_BITS));
+        let (mut least_from, mut least) = (vec![0; positions.len()], u64::MAX);
+        for (least_from, position) in least_from.iter_mut().rev().zip(positions.clone().rev()) {
+            least = least.min(position);
+            *least_from = least;
+        }
+        let (mut runs, mut most_before) = (Vec::<Self>::new(), 0);
+        for (at, (position, least)) in positions.zip(least_from.iter().copied()).enumerate() {
+            if most_before < least {
+                let free_bits = if at == 0 { u64::BITS - SLOT_BITS } else { (most_before ^ least).ilog2() };
+                if let Some(before) = runs.last_mut() {
+                    (before.keys.end, before.is_last) = (at, false);
+                }
+                runs.push(Self { keys: at..least_from.len(), start: least & u64::MAX << free_bits, is_last: true });
+            }
+            most_before = most_before.max(position);
+        }
+        runs
+    }
+
+    /// Whether the keys need several segments, which will not stay in the cache.
+    pub(crate) fn is_scattered(&self) -> bool {
+        self.keys.len() > MAX_RECORDS
+    }
+
+    /// Makes room in `table` for the keys, and has `set` add the one with the hash `first`.
+    pub(crate) fn begin(&self, table: &mut Table, first: u64, set: impl FnOnce(&mut Table)) {
+        let count = self.keys.len();
+        let expected = if self.is_last { count.max(USUAL_RECORDS) } else { count };
+        if table.root.segment(self.start).is_some_and(|it| !it.has_room_for(expected) && it.ends_before(self.start)) {
+            table.root.cut(self.start, &mut table.tally);
+        }
+        set(table);
+        if let Some(segment) = table.root.segment_mut(first) {
+            segment.reserve(count - 1, &mut table.tally);
+        }
+    }
+}
