@@ -17,6 +17,7 @@ use crate::aligned::{AlignedBuffer, PIECE_BYTES};
 use crate::disk::{Disk, File};
 use crate::file_header::{self, FIRST_FORMAT, FOURTH_FORMAT, Magic};
 use crate::name::Name;
+use crate::read_ahead::{Part, ReadAhead};
 use crate::recycled::RecycledFiles;
 use crate::{Error, Group, Result};
 
@@ -213,10 +214,15 @@ impl Reader {
         files.iter().zip([None, Some(files.base)]).map(open).collect::<Result<_>>().map(Reader)
     }
 
-    /// Reads the next chunk into `chunk`. Returns false after the last.
-    pub(crate) fn next_chunk(&mut self, chunk: &mut Vec<u8>) -> Result<bool> {
+    /// What is still to be read.
+    pub(crate) fn parts(&self) -> Vec<Part> {
+        self.0.iter().map(|reader| (reader.file.clone(), reader.offset..reader.size)).collect()
+    }
+
+    /// Reads the next chunk into `chunk`. Returns false after the last. `ahead` has the [parts](Self::parts).
+    pub(crate) fn next_chunk(&mut self, chunk: &mut Vec<u8>, ahead: Option<&mut ReadAhead>) -> Result<bool> {
         let unfinished = self.0.iter_mut().find(|file| file.offset < file.size);
-        unfinished.map_or(Ok(false), |file| file.read_chunk(chunk).map(|()| true))
+        unfinished.map_or(Ok(false), |file| file.read_chunk(chunk, ahead).map(|()| true))
     }
 
     /// Drops the files from the page cache.
@@ -226,7 +232,7 @@ impl Reader {
 }
 
 struct FileReader {
-    file: Box<dyn File>,
+    file: Arc<dyn File>,
     name: String,
     offset: u64,
     size: u64,
@@ -237,10 +243,10 @@ impl FileReader {
     fn open(disk: &dyn Disk, group: Group, checkpoint: Checkpoint, base: Option<Checkpoint>) -> Result<Self> {
         let name = checkpoint.name(group).to_string();
         let (expected, checksum) = header(group, &name, base);
-        let mut reader = Self { file: disk.open(&name)?, name, offset: 0, size: checkpoint.size, checksum };
+        let mut reader = Self { file: disk.open(&name)?.into(), name, offset: 0, size: checkpoint.size, checksum };
         let mut found = Vec::new();
         reader.require(reader.file.size()? == reader.size)?;
-        reader.read(expected.len(), &mut found)?;
+        reader.read(expected.len(), &mut found, None)?;
         if found != expected {
             let mut start = vec![0; reader.size.min(MAX_HEADER_BYTES) as usize];
             reader.file.salvage_at(0, &mut start)?;
@@ -251,19 +257,23 @@ impl FileReader {
         Ok(reader)
     }
 
-    fn read_chunk(&mut self, chunk: &mut Vec<u8>) -> Result<()> {
-        self.read(8, chunk)?;
+    fn read_chunk(&mut self, chunk: &mut Vec<u8>, mut ahead: Option<&mut ReadAhead>) -> Result<()> {
+        self.read(8, chunk, ahead.as_deref_mut())?;
         let fields = chunk.as_chunks().0;
         let [length, expected] = [fields[0], fields[1]].map(u32::from_le_bytes);
-        self.read(length as usize, chunk)?;
+        self.read(length as usize, chunk, ahead)?;
         self.checksum = checksum(self.checksum, &[chunk]);
         self.require(self.checksum == expected)
     }
 
-    fn read(&mut self, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
+    fn read(&mut self, length: usize, buffer: &mut Vec<u8>, ahead: Option<&mut ReadAhead>) -> Result<()> {
         self.require(length as u64 <= self.size - self.offset)?;
-        buffer.resize(length, 0);
-        self.file.salvage_at(self.offset, buffer)?;
+        if let Some(ahead) = ahead {
+            ahead.read(length, buffer)?;
+        } else {
+            buffer.resize(length, 0);
+            self.file.salvage_at(self.offset, buffer)?;
+        }
         self.offset += length as u64;
         Ok(())
     }

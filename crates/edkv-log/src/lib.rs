@@ -70,6 +70,7 @@ mod pace;
 pub mod parallel;
 mod pieces;
 mod preload;
+mod read_ahead;
 mod recovered;
 mod recycled;
 mod renumber;

@@ -6,14 +6,14 @@ use parking_lot::Mutex;
 /// happens on the caller's.
 ///
 /// Each thread lends `work` a buffer, since fresh memory costs more than reading into it does.
-pub fn map<T: Sync, R: Send, E: Send>(
+pub fn map<T: Sync, Buffer: Default, R: Send, E: Send>(
     threads: usize,
     items: &[T],
-    work: impl Fn(&T, &mut Vec<u8>) -> Result<R, E> + Sync,
+    work: impl Fn(&T, &mut Buffer) -> Result<R, E> + Sync,
 ) -> Result<Vec<R>, E> {
     let waiting = Mutex::new(items.iter().enumerate());
     let work_on = || {
-        let (unclaimed, mut buffer) = (std::iter::from_fn(|| waiting.lock().next()), Vec::new());
+        let (unclaimed, mut buffer) = (std::iter::from_fn(|| waiting.lock().next()), Buffer::default());
         let give_up = |_: &E| waiting.lock().by_ref().for_each(drop);
         Vec::from_iter(unclaimed.map(|(index, item)| (index, work(item, &mut buffer).inspect_err(give_up))))
     };
@@ -36,9 +36,9 @@ mod tests {
     fn results_are_in_order_and_the_first_failure_ends_the_work() {
         let items = Vec::from_iter(0..1000);
         for threads in [0, 1, 8] {
-            assert_eq!(map(threads, &items, |&item, _| Ok::<_, ()>(item)).as_ref(), Ok(&items));
+            assert_eq!(map(threads, &items, |&item, (): &mut ()| Ok::<_, ()>(item)).as_ref(), Ok(&items));
             let begun = Mutex::new(0);
-            let fail_from_5 = |&item: &usize, _: &mut _| {
+            let fail_from_5 = |&item: &usize, (): &mut ()| {
                 *begun.lock() += 1;
                 if item < 5 { Ok(()) } else { Err(item) }
             };

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 
 use crate::checkpoint::{Files, Reader};
 use crate::disk::Disk;
+use crate::read_ahead::{self, ReadAhead};
 use crate::{Base, Error, Group, Result};
 
 /// Whatever the host has made of a checkpoint.
@@ -15,19 +16,25 @@ pub trait Preload: Sync {
     /// The most checkpoints to load side by side.
     fn threads(&self) -> usize;
 
+    /// Whether to [load](Self::load) `group`'s checkpoint now. If not, it stays in the page cache for the replay.
+    fn wants(&self, _group: Group) -> bool {
+        true
+    }
+
     /// Builds a state from the chunks of a checkpoint, or declines to. Each chunk has verified. If the file is damaged, the
     /// chunks end early, and the state is dropped. Otherwise [`Recovered`](crate::Recovered::take_preloaded) has it.
     fn load(&self, group: Group, chunks: &mut Chunks) -> Option<Preloaded>;
 }
 
 /// The chunks of a checkpoint that is being verified.
-pub struct Chunks<'a> {
+pub struct Chunks<'a, 'b> {
     reader: Result<Reader>,
     base: Base,
     buffer: &'a mut Vec<u8>,
+    ahead: Option<ReadAhead<'b>>,
 }
 
-impl Chunks<'_> {
+impl Chunks<'_, '_> {
     /// The file that the first chunks are of.
     pub fn base(&self) -> Base {
         self.base
@@ -35,7 +42,7 @@ impl Chunks<'_> {
 
     /// The next chunk, if there is one and it verifies.
     pub fn next_chunk(&mut self) -> Option<&[u8]> {
-        match self.reader.as_mut().ok()?.next_chunk(self.buffer) {
+        match self.reader.as_mut().ok()?.next_chunk(self.buffer, self.ahead.as_mut()) {
             Ok(is_found) => is_found.then_some(self.buffer),
             Err(error) => {
                 self.reader = Err(error);
@@ -56,12 +63,17 @@ pub(crate) fn verify(
     disk: &dyn Disk,
     (group, files): (Group, Files),
     host: Option<&dyn Preload>,
-    buffer: &mut Vec<u8>,
+    (buffer, buffers): &mut (Vec<u8>, read_ahead::Buffers),
 ) -> Result<Verified> {
-    let mut chunks = Chunks { reader: Reader::open(disk, group, files), base: Base(files.base), buffer };
-    let loaded = host.and_then(|host| host.load(group, &mut chunks));
-    while chunks.next_chunk().is_some() {}
-    match chunks.reader {
+    let (reader, host) = (Reader::open(disk, group, files), host.filter(|host| host.wants(group)));
+    let parts = host.and(reader.as_ref().ok()).map(Reader::parts).unwrap_or_default();
+    let (loaded, reader) = read_ahead::of(&parts, buffers, |ahead| {
+        let mut chunks = Chunks { reader, base: Base(files.base), buffer, ahead };
+        let loaded = host.and_then(|host| host.load(group, &mut chunks));
+        while chunks.next_chunk().is_some() {}
+        (loaded, chunks.reader)
+    });
+    match reader {
         Ok(reader) => Ok(Verified::Sound(loaded.inspect(|_| reader.evict()))),
         Err(damage @ Error::Damaged(_)) => Ok(Verified::Damaged(damage.to_string())),
         Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound => {

@@ -72,7 +72,7 @@ impl Recovered {
         let mut next = move || {
             let Some(mut reader) = unread.take().transpose()? else { return Ok(None) };
             let mut chunk = Vec::new();
-            let found = reader.next_chunk(&mut chunk)?;
+            let found = reader.next_chunk(&mut chunk, None)?;
             unread = Some(Ok(reader));
             Ok(found.then_some(chunk))
         };

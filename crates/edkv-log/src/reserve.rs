@@ -343,6 +343,10 @@ impl File for ReservedFile {
         self.write_with(offset, bytes, || self.file.write_at(offset, bytes))
     }
 
+    fn salvage_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.salvage_direct(offset, buffer)
+    }
+
     fn evict(&self) {
         self.file.evict();
     }

@@ -77,11 +77,12 @@ impl Preload for Preloader<'_> {
         self.threads
     }
 
-    fn load(&self, group: u32, chunks: &mut Chunks) -> Option<Preloaded> {
+    fn wants(&self, group: u32) -> bool {
         // That leaves out the meta group, which is small, and may be about to get another number.
-        if group >= self.placement.slots.shard_count() || !(self.has_room)() {
-            return None;
-        }
+        group < self.placement.slots.shard_count() && (self.has_room)()
+    }
+
+    fn load(&self, group: u32, chunks: &mut Chunks) -> Option<Preloaded> {
         let config = protocol_config(self.placement, group, Duration::ZERO);
         preload(self.placement.hash_seed.unwrap_or(self.entropy), &config, chunks)
     }

@@ -84,7 +84,8 @@ pub trait File: Send + Sync {
     /// Makes the file's bytes and length durable.
     fn sync(&self) -> io::Result<()>;
 
-    /// The size of the aligned blocks that [`write_direct`](Self::write_direct) passes on without copying.
+    /// The size of the aligned blocks that [`write_direct`](Self::write_direct) and
+    /// [`salvage_direct`](Self::salvage_direct) pass on without copying.
     fn block_bytes(&self) -> usize {
         1
     }
@@ -121,6 +122,12 @@ pub trait File: Send + Sync {
             (offset, buffer) = (offset + page.len() as u64, rest);
         }
         Ok(())
+    }
+
+    /// Like [`salvage_at`](Self::salvage_at), for bytes that will not be read again. Whole blocks bypass the page cache, if
+    /// `offset` and `buffer` are aligned. No other thread may use this open file meanwhile.
+    fn salvage_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.salvage_at(offset, buffer)
     }
 
     /// [Salvages](Self::salvage_at) the whole file.

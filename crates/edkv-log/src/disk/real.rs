@@ -193,17 +193,20 @@ impl RealFile {
         RealFile { file, path, last_cached: Mutex::new(None) }
     }
 
-    /// Writes with `O_DIRECT`, or returns false if the file system refuses that. The flag is set only for this write, so
-    /// that all others may be unaligned.
+    /// The outcome of `transfer` with `O_DIRECT`. The flag is set only meanwhile, so that all other calls may be unaligned.
+    fn directly(&self, transfer: impl FnOnce() -> io::Result<()>) -> io::Result<io::Result<()>> {
+        let set_flags = |flags| rustix::fs::fcntl_setfl(&self.file, flags).map_err(io::Error::from);
+        let outcome = set_flags(OFlags::DIRECT).and_then(|()| transfer());
+        set_flags(OFlags::empty()).map(|()| outcome)
+    }
+
+    /// Writes with `O_DIRECT`, or returns false if the file system refuses that.
     fn write_blocks(&self, offset: u64, blocks: &[u8]) -> io::Result<bool> {
         if let Some((offset, length)) = self.last_cached.lock().take() {
             // This sends the page to the device without waiting, so it shares the blocks' round trip.
             _ = rustix::fs::fadvise(&self.file, offset, Some(length), Advice::DontNeed);
         }
-        let set_flags = |flags| rustix::fs::fcntl_setfl(&self.file, flags).map_err(io::Error::from);
-        let written = set_flags(OFlags::DIRECT).and_then(|()| self.file.write_all_at(blocks, offset));
-        set_flags(OFlags::empty())?;
-        match written {
+        match self.directly(|| self.file.write_all_at(blocks, offset))? {
             // Linux refuses with `EINVAL`, but passes on whatever a file system in user space says.
             Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::OPNOTSUPP)) => Ok(false),
             written => written.map(|()| true),
@@ -222,6 +225,14 @@ impl File for RealFile {
             _ => error,
         };
         self.file.read_exact_at(buffer, offset).map_err(classify).map_err(context("read", &self.path))
+    }
+
+    /// Whatever has failed a direct read, the ordinary one gives the verdict.
+    fn salvage_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let whole = buffer.len() / BLOCK_BYTES * BLOCK_BYTES;
+        let read = self.directly(|| self.file.read_exact_at(&mut buffer[..whole], offset));
+        let done = read.map_err(context("read", &self.path))?.map_or(0, |()| whole);
+        self.salvage_at(offset + done as u64, &mut buffer[done..])
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -91,7 +91,7 @@ pub(super) async fn unpack(opened: &Opened, moment: &Moment, slots: &SlotMap, ke
     let patching = tokio::task::spawn_blocking(move || {
         let (progress, bytes) = (ProgressBar::new(fetched.len() as u64), AtomicU64::new(0));
         let threads = std::thread::available_parallelism().map_or(1, Into::into).min(MOST_PATCHES_AT_ONCE);
-        let patched = edkv_log::parallel::map(threads, &fetched, |shard, _| {
+        let patched = edkv_log::parallel::map(threads, &fetched, |shard, (): &mut ()| {
             let mut extents = Vec::new();
             patch(shard, &raw, &slots, |to, chunk| {
                 bytes.fetch_add(chunk.len() as u64, Relaxed);

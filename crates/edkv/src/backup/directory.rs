@@ -212,7 +212,7 @@ fn gaps_in(files: &[Verified]) -> Option<Vec<RangeInclusive<u16>>> {
 impl Verified {
     pub(crate) fn read_all(paths: Vec<PathBuf>) -> Result<Vec<Self>> {
         let cores = std::thread::available_parallelism().map_or(1, Into::into);
-        edkv_log::parallel::map(cores, &paths, |path, _| {
+        edkv_log::parallel::map(cores, &paths, |path, (): &mut ()| {
             Self::read(path).with_context(|| format!("cannot use {}", path.display()))
         })
     }
