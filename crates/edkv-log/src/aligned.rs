@@ -1,4 +1,4 @@
-//! The memory from which [direct writes](crate::File::write_direct) are made.
+//! The memory for [direct writes](crate::File::write_direct) and [reads](crate::File::salvage_direct).
 
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
@@ -45,6 +45,12 @@ impl AlignedBuffer {
         });
         &mut pages[..length]
     }
+}
+
+/// `size` bytes that start at a page, and go back to the system when they are dropped. Only for a start, when no put can wait
+/// for a huge page.
+pub(crate) fn map(size: usize) -> Option<MmapMut> {
+    MmapMut::map_anon(size).ok().inspect(|pages| _ = pages.advise(Advice::HugePage))
 }
 
 /// The kernel pins each page of a write, and describes each to the device, so one huge page is cheaper. A refusal costs

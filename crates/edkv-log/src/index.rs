@@ -1,11 +1,11 @@
-//! An index of one group's records in the segments, so that replay can read the records without holding the log in
+//! An index of one group's records in the segments, so that replay can read the records whether or not the log is in
 //! memory.
 
 use std::iter;
 
 use crate::disk::{Disk, File};
 use crate::name::Name;
-use crate::sectors::Layout;
+use crate::segment::Segment;
 use crate::{Error, Group, Position, Result};
 
 /// The locations of a group's records, in order.
@@ -73,13 +73,13 @@ impl RecordIndex {
         (self.end, self.count, self.bytes) = ((segment, offset + length), self.count + 1, self.bytes + length);
     }
 
-    /// Reads the records from the segments that `name_of` names. If any record changed since indexing, the last item is
-    /// an error.
+    /// Reads the records from `segments`, whose files `name_of` names. If any record changed since indexing, the last item
+    /// is an error.
     pub(crate) fn read(
         &self,
         disk: &dyn Disk,
+        mut segments: &[Segment],
         name_of: impl Fn(u64) -> Name,
-        layout_of: impl Fn(u64) -> Layout,
     ) -> impl Iterator<Item = Result<Vec<u8>>> {
         let (mut steps, mut segment, mut offset) = (self.steps.as_slice(), 0, 0);
         let (mut open, mut checksum) = (None::<Box<dyn File>>, crc32fast::Hasher::new());
@@ -89,11 +89,17 @@ impl RecordIndex {
             };
             if further > 0 {
                 (segment, offset, open) = (segment + further, 0, None);
+                segments = &segments[segments.partition_point(|it| it.number < segment)..];
             }
             let start = offset + gap;
             (steps, offset) = (rest, start + length as u64);
-            let file = open.take().map_or_else(|| disk.open(&name_of(segment).to_string()), Ok)?;
-            let record = layout_of(segment).read(&**open.insert(file), start as usize..offset as usize)?;
+            let offsets = start as usize..offset as usize;
+            let record = if let Some(kept) = &segments[0].kept {
+                kept[offsets].to_vec()
+            } else {
+                let file = open.take().map_or_else(|| disk.open(&name_of(segment).to_string()), Ok)?;
+                segments[0].layout.read(&**open.insert(file), offsets)?
+            };
             checksum.update(&crc32fast::hash(&record).to_le_bytes());
             if steps.is_empty() && checksum.clone().finalize() != self.checksum.clone().finalize() {
                 return Err(Error::Damaged(format!("{} or an earlier segment", name_of(segment))));

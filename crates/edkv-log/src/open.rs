@@ -28,7 +28,7 @@ use crate::recycled::RecycledFiles;
 use crate::scan::Scan;
 use crate::segment::Writer;
 use crate::sighting::Eras;
-use crate::{Batch, Error, FreshnessMarker, Log, Options, Owner, Preload, Recovered, Reserve, Result};
+use crate::{Batch, Error, FreshnessMarker, Log, Options, Owner, Preload, Recovered, Reserve, Result, parallel};
 
 /// How many recent sets of set-aside files are kept. The very first set is kept too, as the likeliest to hold the only
 /// copy of some data.
@@ -295,13 +295,12 @@ fn flush_all(disk: &dyn Disk, scan: &Scan) -> Result<()> {
         // Linux may also have dropped those bytes since the scan.
         frame.read(disk, segment, |_, _| ())?;
     }
-    for name in &scan.names {
-        match name {
-            Name::Incomplete(_) => disk.remove(&name.to_string())?,
-            Name::Segment(_) | Name::Checkpoint { .. } => disk.open(&name.to_string())?.sync()?,
-            Name::Owner | Name::Aside { .. } => {}
-        }
-    }
+    // Each flush is a round trip to the device, even if the file has not changed.
+    parallel::map(disk.readers(), &scan.names, |name, (): &mut ()| match name {
+        Name::Incomplete(_) => disk.remove(&name.to_string()),
+        Name::Segment(_) | Name::Checkpoint { .. } => disk.open(&name.to_string())?.sync(),
+        Name::Owner | Name::Aside { .. } => Ok(()),
+    })?;
     Ok(disk.sync()?)
 }
 

@@ -1,4 +1,4 @@
-//! Loading checkpoints while a start verifies them, so that each is read only once.
+//! Loading checkpoints while a start verifies them, and keeping the log, so that each file is read only once.
 
 use std::any::Any;
 use std::io::ErrorKind;
@@ -15,6 +15,12 @@ pub type Preloaded = Box<dyn Any + Send>;
 pub trait Preload: Sync {
     /// The most checkpoints to load side by side.
     fn threads(&self) -> usize;
+
+    /// Whether `bytes` more of the log may stay in memory, until the [`Recovered`](crate::Recovered) is dropped. Otherwise the
+    /// replay reads each of their records again.
+    fn may_keep(&self, _bytes: u64) -> bool {
+        false
+    }
 
     /// Whether to [load](Self::load) `group`'s checkpoint now. If not, it stays in the page cache for the replay.
     fn wants(&self, _group: Group) -> bool {

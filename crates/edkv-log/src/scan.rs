@@ -8,7 +8,7 @@
 //! An earlier chain may be of a copy of the directory that went another way, where the same positions hold other
 //! records. So a group's records are taken from a chain only if that chain's own catalog has them begin there too.
 //!
-//! A thread has only one segment in memory at a time, and keeps only a list of its records.
+//! A thread keeps a list of each segment's records. It keeps the segment's bytes only if the host can spare the memory.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -68,7 +68,11 @@ impl Scan {
         let numbers =
             names.iter().filter_map(|name| if let Name::Segment(number) = name { Some(*number) } else { None });
         let numbers = Vec::from_iter(numbers);
-        let read = |&number: &u64, buffer: &mut _| Segment::read(disk, number, expected.or(found), buffer);
+        let read = |number: &u64, buffer: &mut _| {
+            // The last flush went to the last segment, or to the one before if the last was made ahead of time.
+            let is_settled = numbers.iter().rev().take(2).all(|late| late != number);
+            Segment::read(disk, (*number, is_settled), expected.or(found), host, buffer)
+        };
         let segments = parallel::map(disk.readers().min(numbers.len() / SEGMENTS_PER_THREAD), &numbers, read)?;
 
         let end = segments.iter().rev().find_map(|segment| segment.spans.last()).map(|frame| frame.end);
@@ -104,8 +108,7 @@ impl Scan {
             Some(set) => Name::Aside { set, name: Name::Segment(number).to_string() },
             None => Name::Segment(number),
         };
-        let layout_of = |number| self.segments[self.segments.partition_point(|it| it.number < number)].layout;
-        self.records.get(&group).into_iter().flat_map(move |index| index.read(disk, name_of, layout_of))
+        self.records.get(&group).into_iter().flat_map(move |index| index.read(disk, &self.segments, name_of))
     }
 
     /// The last frame that verifies, and its segment.

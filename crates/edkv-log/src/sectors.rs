@@ -57,13 +57,15 @@ impl Layout {
         let place = self.place(offsets.start);
         let mut bytes = vec![0; self.place(last) + 1 - place];
         file.read_at(place as u64, &mut bytes)?;
-        self.strip(place, &mut bytes);
+        let length = self.strip(place, &mut bytes);
+        bytes.truncate(length);
         Ok(bytes)
     }
 
-    /// Removes the checksums from `bytes`, which were read from `place` on. No checksum is at `place`.
-    pub(crate) fn strip(self, place: usize, bytes: &mut Vec<u8>) {
-        let Some(size) = self.sector_bytes else { return };
+    /// Removes the checksums from `bytes`, which were read from `place` on. No checksum is at `place`. Returns how
+    /// many bytes are left, at the start.
+    pub(crate) fn strip(self, place: usize, bytes: &mut [u8]) -> usize {
+        let Some(size) = self.sector_bytes else { return bytes.len() };
         let (mut from, mut kept) = (0, 0);
         while from < bytes.len() {
             let sector_end = ((place + from).max(self.start) / size + 1) * size - place;
@@ -71,7 +73,7 @@ impl Layout {
             bytes.copy_within(piece.clone(), kept);
             (from, kept) = (sector_end, kept + piece.len());
         }
-        bytes.truncate(kept);
+        kept
     }
 
     /// The place of each of `sectors`, which begin at `first`, that no power cut can have left as it is.

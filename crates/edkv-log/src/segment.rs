@@ -16,9 +16,10 @@ use std::io;
 use std::ops::Range;
 
 use memchr::memmem;
+use memmap2::MmapMut;
 use serde::{Deserialize, Serialize};
 
-use crate::aligned::{AlignedBuffer, PIECE_BYTES};
+use crate::aligned::{self, AlignedBuffer, PIECE_BYTES};
 use crate::batch::{Entries, Entry};
 use crate::disk::{Disk, File};
 use crate::file_header::{self, FIRST_FORMAT, Magic, THIRD_FORMAT, take_u32, take_u64};
@@ -27,7 +28,7 @@ use crate::name::Name;
 use crate::recycled::RecycledFiles;
 use crate::sectors::{Appender, Layout};
 use crate::temp_file::TempFile;
-use crate::{Error, Owner, Position, Result, migration};
+use crate::{Error, Owner, Position, Preload, Result, migration};
 
 pub(crate) const MAGIC: &Magic = b"edkv-log";
 
@@ -158,7 +159,7 @@ pub(crate) fn length_of(entries: &[&[u8]]) -> u64 {
     entries.iter().map(|part| part.len() as u64).sum()
 }
 
-/// The result of scanning a segment. The segment's bytes are not kept.
+/// The result of scanning a segment.
 #[derive(Default)]
 pub(crate) struct Segment {
     pub(crate) number: u64,
@@ -178,6 +179,8 @@ pub(crate) struct Segment {
     pub(crate) has_damaged_end: bool,
     pub(crate) layout: Layout,
     pub(crate) records: RecordList,
+    /// The segment's bytes by their offsets, if the host [can spare](Preload::may_keep) the memory.
+    pub(crate) kept: Option<MmapMut>,
 }
 
 /// A run of one or more valid frames that are adjacent and consecutive. A frame that starts with the catalog begins a
@@ -193,17 +196,23 @@ pub(crate) struct Span {
 }
 
 impl Segment {
-    /// Scans a segment, which must belong to `owner` if the owner is known. `bytes` only saves an allocation.
-    pub(crate) fn read(disk: &dyn Disk, number: u64, owner: Option<&Owner>, bytes: &mut Vec<u8>) -> Result<Segment> {
+    /// Scans a segment, which must belong to `owner` if the owner is known. `buffer` only saves an allocation.
+    ///
+    /// Only a segment that `is_settled` may be read past the page cache. After a failed flush, the cache may have a frame
+    /// that the device lacks. A later start could see that frame, so this one must.
+    pub(crate) fn read(
+        disk: &dyn Disk,
+        (number, is_settled): (u64, bool),
+        owner: Option<&Owner>,
+        host: Option<&dyn Preload>,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Segment> {
         let file = disk.open(&Name::Segment(number).to_string())?;
         let size = file.size()? as usize;
-        if bytes.capacity() < size {
-            // Segments differ a little in size, and growing would hold two of them at once.
-            drop(std::mem::take(bytes));
-            bytes.reserve_exact(size + size / 16);
-        }
-        bytes.resize(size, 0);
-        file.salvage_at(0, bytes)?;
+        let mut kept = host.filter(|host| host.may_keep(size as u64)).and_then(|_| aligned::map(size));
+        let is_direct = is_settled && kept.is_some();
+        let bytes = kept.as_deref_mut().unwrap_or_else(|| resized(buffer, size));
+        if is_direct { file.salvage_direct(0, bytes) } else { file.salvage_at(0, bytes) }?;
         let header = match file_header::format_of(MAGIC, bytes) {
             Some(FIRST_FORMAT) => migration::read_segment_header(bytes),
             _ => file_header::unwrap_in::<Header>(THIRD_FORMAT, MAGIC, bytes)?,
@@ -214,7 +223,8 @@ impl Segment {
             let mark = bytes[length..].get(..END_MARK_BYTES).unwrap_or_default();
             segment.marked_end = take_u64(&mut &*mark).filter(|&end| end_mark(header.nonce, end) == mark).unwrap_or(0);
             segment.layout = Layout::new(length + END_MARK_BYTES, header.sector_bytes);
-            segment.layout.strip(0, bytes);
+            let stripped = segment.layout.strip(0, bytes);
+            let bytes = &bytes[..stripped];
             segment.find_frames(bytes, header.nonce, length)?;
             let next = segment.layout.sectors_of(segment.next_frame(bytes, header.nonce));
             let is_sealed = segment.last_frame.as_ref().is_some_and(|frame| frame.sealed);
@@ -227,7 +237,7 @@ impl Segment {
                 };
             }
         }
-        Ok(segment)
+        Ok(Segment { kept, ..segment })
     }
 
     /// The extent of the frame after the last valid one, or of just a frame's header if none is there. If that header's
@@ -300,6 +310,16 @@ impl Span {
         }
         Ok(())
     }
+}
+
+fn resized(buffer: &mut Vec<u8>, size: usize) -> &mut [u8] {
+    if buffer.capacity() < size {
+        // Segments differ a little in size, and growing would hold two of them at once.
+        drop(std::mem::take(buffer));
+        buffer.reserve_exact(size + size / 16);
+    }
+    buffer.resize(size, 0);
+    buffer
 }
 
 fn end_mark(nonce: u64, end: Position) -> Vec<u8> {

@@ -70,11 +70,17 @@ pub struct Preloader<'a> {
     pub threads: usize,
     /// Whether memory can be spared for one more. Its keys may include many that later records delete.
     pub has_room: &'a (dyn Fn() -> bool + Sync),
+    /// See [`Preload::may_keep`].
+    pub may_keep: &'a (dyn Fn(u64) -> bool + Sync),
 }
 
 impl Preload for Preloader<'_> {
     fn threads(&self) -> usize {
         self.threads
+    }
+
+    fn may_keep(&self, bytes: u64) -> bool {
+        (self.may_keep)(bytes)
     }
 
     fn wants(&self, group: u32) -> bool {

@@ -30,6 +30,7 @@ use super::{Error, Options, upkeep};
 use crate::client::{ClientPool, Entrance, accept_clients};
 use crate::clock;
 use crate::commands::{Context, kind_of};
+use crate::memory::Loading;
 use crate::observe::http;
 use crate::peer;
 use crate::state::{Cluster, HeardOf, LocalHost};
@@ -105,9 +106,7 @@ impl Reception {
             std::future::pending::<Infallible>().await
         };
         let loaded = tokio::select! {
-            loaded = spawn_blocking(move || context.memory.while_loading(|| load(&options, context))) => {
-                loaded.expect("a panic ends the process")?
-            }
+            loaded = spawn_blocking(move || load(&options, context)) => loaded.expect("a panic ends the process")?,
             never = answering => match never {},
         };
         if loaded.is_none() {
@@ -164,7 +163,8 @@ async fn follow_leaders(cluster: &'static Cluster) -> Infallible {
 
 /// Returns `None` if the disk is full. This blocks.
 fn load(options: &Options, context: &Context) -> Result<Option<Loaded>, Error> {
-    let opened = open(options, context).and_then(|(log, recovered)| {
+    let memory = context.memory.begin_loading(options.cores.max(options.threads.get()));
+    let opened = open(options, context, &memory).and_then(|(log, recovered)| {
         load_small_files(options, context.host, &log, &recovered).map_err(edkv_log::Error::from)?;
         Ok((log, recovered))
     });
@@ -179,16 +179,21 @@ fn load(options: &Options, context: &Context) -> Result<Option<Loaded>, Error> {
             opened.map_err(|error| Error::of_shard(context.host.cluster.placement().slots.shard_count(), error))?
         }
     };
-    let reconciler = replay(options, context, &log, &recovered)?;
+    let reconciler = replay(options, context.host, &log, &recovered, memory.threads)?;
     Ok(Some(Loaded { log, reconciler, is_blank: recovered.groups().next().is_none() }))
 }
 
 /// Opens the log, and saves the placement before anything that depends on it is done.
-fn open(options: &Options, context: &Context) -> Result<(Log, Recovered), RecoveryError> {
-    let (cluster, has_room) = (context.host.cluster, &|| context.memory.has_room_to_preload());
+fn open(options: &Options, context: &Context, memory: &Loading) -> Result<(Log, Recovered), RecoveryError> {
+    let cluster = context.host.cluster;
     let (placement, me, directories) = (cluster.placement(), &cluster.me, Directories::of(options));
-    let preloader =
-        Preloader { placement: &placement, entropy: clock::entropy(), threads: threads(options, context), has_room };
+    let preloader = Preloader {
+        placement: &placement,
+        entropy: clock::entropy(),
+        threads: memory.threads,
+        has_room: &|| memory.has_room_to_preload(),
+        may_keep: &|bytes| memory.keep_log(bytes),
+    };
     bootstrap::open_migrated(&placement, || {
         let opened = directories.open_log_with(&bootstrap::owner(&placement, me.number), Some(&preloader))?;
         match &opened.1 {
@@ -217,14 +222,15 @@ fn load_small_files(options: &Options, host: LocalHost, log: &Log, recovered: &R
     cluster.detector.silences.load(&disk)
 }
 
-/// How many replicas are loaded side by side. At least two, so that one can compute while the other waits for the device.
-fn threads(options: &Options, context: &Context) -> usize {
-    context.memory.threads_for_replay().min(options.cores.max(options.threads.get()).max(2))
-}
-
 /// Rebuilds the node's replicas, side by side.
-fn replay(options: &Options, context: &Context, log: &Log, recovered: &Recovered) -> Result<Reconciler, Error> {
-    let (host, placement) = (context.host, context.host.cluster.placement());
+fn replay(
+    options: &Options,
+    host: LocalHost,
+    log: &Log,
+    recovered: &Recovered,
+    threads: usize,
+) -> Result<Reconciler, Error> {
+    let placement = host.cluster.placement();
     let reconciler = Reconciler::new(host, options.data.clone(), log, recovered);
     let reconciler = reconciler.map_err(|error| options.data_error(error.into()))?;
     // The largest go first, so that the threads end together.
@@ -242,7 +248,7 @@ fn replay(options: &Options, context: &Context, log: &Log, recovered: &Recovered
         Ok(())
     };
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..threads(options, context)).map(|_| scope.spawn(work)).collect();
+        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })?;
     // A parent has a lower number than its children.

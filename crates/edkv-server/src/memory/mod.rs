@@ -9,6 +9,7 @@
 
 mod accounts;
 mod defrag;
+mod loading;
 mod monitor;
 mod reserve;
 
@@ -24,14 +25,13 @@ use parking_lot::{Condvar, Mutex};
 
 pub(crate) use self::accounts::Account;
 use self::accounts::Accounts;
+pub(crate) use self::loading::Loading;
 pub(crate) use self::monitor::monitor_for_ever;
 use self::reserve::WriteReserve;
 
 /// A client thread updates the totals only when a replica's usage has drifted by more than this. A worker always
 /// updates them.
 pub(crate) const UNCOUNTED_BYTES: u64 = 16 << 10;
-/// The memory that loading one replica needs beyond its keys: one record, and the entries that are not yet applied.
-const BYTES_PER_REPLAY: u64 = 12 << 20;
 
 /// The most memory that restored keys may take, under this `max_memory`.
 pub(crate) fn room_for_restore(max_memory: Option<u64>) -> u64 {
@@ -187,23 +187,9 @@ impl Memory {
         })
     }
 
-    /// How many replicas startup may load in parallel. The clients' share is free for that until the node serves.
-    pub(crate) fn threads_for_replay(&self) -> usize {
-        (self.shares().clients / BYTES_PER_REPLAY) as usize
-    }
-
-    /// Whether startup may load another checkpoint ahead of all records. Even if the records then delete all of those keys,
-    /// and first fill the keys' share with others, the shares that are free until the node serves have room for them.
-    pub(crate) fn has_room_to_preload(&self) -> bool {
-        self.heap_bytes() < self.limit() / 4
-    }
-
-    /// Runs `load`, during which no put waits for any thread.
-    pub(crate) fn while_loading<T>(&self, load: impl FnOnce() -> T) -> T {
-        (self.allocator.set_loading)(true);
-        let loaded = load();
-        (self.allocator.set_loading)(false);
-        loaded
+    /// Call this for as long as the node loads its data.
+    pub(crate) fn begin_loading(&self, cores: usize) -> Loading<'_> {
+        Loading::new(self, cores)
     }
 
     /// Passes `garbage` to the garbage thread, so that no client or worker spends time dropping it.

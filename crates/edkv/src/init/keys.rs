@@ -36,7 +36,8 @@ pub(super) fn send_all(backup: &Directory, resharder: &Resharder, nodes: &Nodes)
         Ok(())
     };
     let streams = MAX_STREAMS.min(STREAMS_PER_NODE * nodes.count());
-    let send = || edkv_log::parallel::map(streams, &Vec::from_iter(backup.files()), |&file, (): &mut ()| send_file(file));
+    let send =
+        || edkv_log::parallel::map(streams, &Vec::from_iter(backup.files()), |&file, (): &mut ()| send_file(file));
     // A single file would be sent on this thread, where the caller's event loop forbids a second.
     let sent = std::thread::scope(|scope| scope.spawn(send).join().expect("a panic ends the process"));
     progress.finish_and_clear();

@@ -143,8 +143,8 @@ impl Cluster {
         }
         machine.disks.entropy.set(self.rng.u64(..));
         let entropy = machine.disks.entropy.get();
-        let preloader =
-            Preloader { placement: &placement, entropy, threads: 1, has_room: &|| !entropy.is_multiple_of(4) };
+        let (has_room, may_keep) = (&|| !entropy.is_multiple_of(4), &|bytes: u64| (entropy ^ bytes).is_multiple_of(3));
+        let preloader = Preloader { placement: &placement, entropy, threads: 1, has_room, may_keep };
         let opened = bootstrap::open_migrated(&placement, || machine.disks.open_log_with(&owner, Some(&preloader)));
         let opened = opened.expect("a data directory can always be opened");
         let (cluster, version, is_loss) = (placement.cluster_id, placement.version, opened.1.loss.is_some());

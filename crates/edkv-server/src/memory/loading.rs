@@ -1,0 +1,53 @@
+//! What a start may spend on being quick. The clients' share is free until the node serves, so the loading threads take
+//! their buffers from it, and the log is kept in the rest.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::Memory;
+
+/// The memory that loading one replica needs beyond its keys: one record, and either the buffers of its checkpoint or the
+/// entries that are not yet applied.
+const BYTES_PER_REPLAY: u64 = 12 << 20;
+
+/// Exists while the node loads its data, and so while no put waits for any thread.
+pub(crate) struct Loading<'a> {
+    memory: &'a Memory,
+    /// How many replicas are loaded side by side.
+    pub(crate) threads: usize,
+    /// The bytes of the log that are kept. They are not the allocator's, but count as heap, and not as fragmentation.
+    kept: AtomicU64,
+}
+
+impl<'a> Loading<'a> {
+    /// Each of the `cores` gets two threads, so that one can compute while the other waits for the device.
+    pub(super) fn new(memory: &'a Memory, cores: usize) -> Self {
+        (memory.allocator.set_loading)(true);
+        let threads = (2 * cores).min((memory.shares().clients / BYTES_PER_REPLAY) as usize);
+        Self { memory, threads, kept: AtomicU64::new(0) }
+    }
+
+    /// Takes `bytes` for a part of the log, if they are free.
+    pub(crate) fn keep_log(&self, bytes: u64) -> bool {
+        let most = self.memory.shares().clients.saturating_sub(self.threads as u64 * BYTES_PER_REPLAY);
+        let is_kept =
+            self.kept.try_update(Relaxed, Relaxed, |kept| Some(kept + bytes).filter(|&it| it <= most)).is_ok();
+        if is_kept {
+            self.memory.allocator.gauges.heap.fetch_add(bytes as i64, Relaxed);
+        }
+        is_kept
+    }
+
+    /// Whether another checkpoint may be loaded ahead of all records. Even if the records then delete all of those keys,
+    /// and first fill the keys' share with others, the shares that are free until the node serves have room for them.
+    pub(crate) fn has_room_to_preload(&self) -> bool {
+        self.memory.heap_bytes().saturating_sub(self.kept.load(Relaxed)) < self.memory.limit() / 4
+    }
+}
+
+impl Drop for Loading<'_> {
+    fn drop(&mut self) {
+        self.memory.allocator.gauges.heap.fetch_sub(*self.kept.get_mut() as i64, Relaxed);
+        (self.memory.allocator.set_loading)(false);
+    }
+}
