@@ -70,7 +70,7 @@ pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
     let (incarnation, loss, finding) = (report.incarnation.unwrap_or(u64::MAX), report.loss, report.damage.join("; "));
     let is_warning = !report.damage.is_empty();
     let spared = scan.owner_file.as_ref().map(|file| file.spared.clone()).unwrap_or_default();
-    Ok((report, Recovered { incarnation, loss, spared, finding, is_warning, disk, scan }))
+    Ok((report, Recovered { incarnation, loss, spared, finding, is_warning, disk, scan, has_room: None }))
 }
 
 fn report(scan: &Scan) -> Report {

@@ -124,7 +124,7 @@ pub fn open_with(
     let (incarnation, loss, spared) = (owner_file.incarnation, owner_file.loss, owner_file.spared.clone());
     let log =
         Log::new(reserve, (lock, owner_file), (marker, displaced, confirmed), options, head, closed, preallocated);
-    Ok((log, Recovered { incarnation, loss, spared, finding, is_warning, disk, scan }))
+    Ok((log, Recovered { incarnation, loss, spared, finding, is_warning, disk, scan, has_room: None }))
 }
 
 /// Whether a directory has never held a log. Only lists the directory.

@@ -26,6 +26,7 @@ pub struct Recovered {
     pub is_warning: bool,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) scan: Scan,
+    pub(crate) has_room: Option<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Recovered {
@@ -65,6 +66,18 @@ impl Recovered {
         self.scan.preloaded.lock().insert(group, preloaded);
     }
 
+    /// From now on, drops [preloaded](Self::take_preloaded) checkpoints whenever a replay finds that memory has no room.
+    /// They may hold many keys that their records will delete, while the records of other groups add keys.
+    pub fn limit_preloaded(&mut self, has_room: impl Fn() -> bool + Send + Sync + 'static) {
+        self.has_room = Some(Box::new(has_room));
+    }
+
+    fn make_room(&self) {
+        // Only a state that has files of its own can be made again at no more cost.
+        let take_one = || self.scan.preloaded.lock().extract_if(.., |&group, _| self.files(group).is_some()).next();
+        while self.has_room.as_ref().is_some_and(|has_room| !has_room()) && take_one().is_some() {}
+    }
+
     /// The chunks of `group`'s base and then its increment, if any. The chunks were verified at opening, so an error means that the disk
     /// is failing now.
     pub fn chunks(&self, group: Group) -> impl Iterator<Item = Result<Vec<u8>>> {
@@ -76,12 +89,12 @@ impl Recovered {
             unread = Some(Ok(reader));
             Ok(found.then_some(chunk))
         };
-        iter::from_fn(move || next().transpose())
+        iter::from_fn(move || next().transpose()).inspect(|_| self.make_room())
     }
 
     /// The records that follow `group`'s checkpoint, in order. An error means that the disk is failing now, and that
     /// the records returned before the error cannot be trusted either.
     pub fn records(&self, group: Group) -> impl Iterator<Item = Result<Vec<u8>>> {
-        self.scan.read_records(&*self.disk, group)
+        self.scan.read_records(&*self.disk, group).inspect(|_| self.make_room())
     }
 }

@@ -68,7 +68,7 @@ pub struct Preloader<'a> {
     pub entropy: u64,
     /// How many checkpoints may be loaded side by side.
     pub threads: usize,
-    /// Whether memory can be spared for one more. Its keys may include many that later records delete.
+    /// Whether memory can be spared for more of them. Their keys may include many that later records delete.
     pub has_room: &'a (dyn Fn() -> bool + Sync),
     /// See [`Preload::may_keep`].
     pub may_keep: &'a (dyn Fn(u64) -> bool + Sync),
@@ -90,7 +90,7 @@ impl Preload for Preloader<'_> {
 
     fn load(&self, group: u32, chunks: &mut Chunks) -> Option<Preloaded> {
         let config = protocol_config(self.placement, group, Duration::ZERO);
-        preload(self.placement.hash_seed.unwrap_or(self.entropy), &config, chunks)
+        preload(self.placement.hash_seed.unwrap_or(self.entropy), &config, chunks, self.has_room)
     }
 }
 

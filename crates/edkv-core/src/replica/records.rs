@@ -341,12 +341,13 @@ pub fn borrowed_from(log: &Recovered, shard: u32) -> Option<u32> {
 }
 
 /// Replays a checkpoint for a [`Preload`](edkv_log::Preload), so that [`Shard::recover`](super::Shard::recover) reads only the later records.
-/// `hash_seed` is the placement's, or else fresh. Any error is left for `Shard::recover` to meet and report.
-pub fn preload(hash_seed: u64, config: &Config, chunks: &mut Chunks) -> Option<Preloaded> {
+/// `hash_seed` is the placement's, or else fresh. Any error is left for `Shard::recover` to meet and report, and so is the
+/// whole checkpoint if memory runs out of room.
+pub fn preload(hash_seed: u64, config: &Config, chunks: &mut Chunks, has_room: &dyn Fn() -> bool) -> Option<Preloaded> {
     let mut replay = Box::new(Replay { base: Some(chunks.base()), ..Replay::new(hash_seed, config.buffer_bytes) });
     while let Some(chunk) = chunks.next_chunk() {
         replay.take(0, decode(chunk).ok()?).ok()?;
-        if let Some(Unfinished::Deferred(_)) = replay.unfinished {
+        if matches!(replay.unfinished, Some(Unfinished::Deferred(_))) || !has_room() {
             return None;
         }
     }

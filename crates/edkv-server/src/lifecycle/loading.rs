@@ -162,13 +162,13 @@ async fn follow_leaders(cluster: &'static Cluster) -> Infallible {
 }
 
 /// Returns `None` if the disk is full. This blocks.
-fn load(options: &Options, context: &Context) -> Result<Option<Loaded>, Error> {
-    let memory = context.memory.begin_loading(options.cores.max(options.threads.get()));
+fn load(options: &Options, context: &'static Context) -> Result<Option<Loaded>, Error> {
+    let memory = Arc::new(context.memory.begin_loading(options.cores.max(options.threads.get())));
     let opened = open(options, context, &memory).and_then(|(log, recovered)| {
         load_small_files(options, context.host, &log, &recovered).map_err(edkv_log::Error::from)?;
         Ok((log, recovered))
     });
-    let (log, recovered) = match opened {
+    let (log, mut recovered) = match opened {
         Err(RecoveryError::Disk(error)) if error.is_disk_full() => {
             tracing::warn!("the start waits for room on the disk: {error}");
             return Ok(None);
@@ -179,7 +179,9 @@ fn load(options: &Options, context: &Context) -> Result<Option<Loaded>, Error> {
             opened.map_err(|error| Error::of_shard(context.host.cluster.placement().slots.shard_count(), error))?
         }
     };
-    let reconciler = replay(options, context.host, &log, &recovered, memory.threads)?;
+    let threads = memory.threads;
+    recovered.limit_preloaded(move || memory.has_room_to_preload());
+    let reconciler = replay(options, context.host, &log, &recovered, threads)?;
     Ok(Some(Loaded { log, reconciler, is_blank: recovered.groups().next().is_none() }))
 }
 

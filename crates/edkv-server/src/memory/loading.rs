@@ -10,6 +10,9 @@ use super::Memory;
 /// entries that are not yet applied.
 const BYTES_PER_REPLAY: u64 = 12 << 20;
 
+/// The keys' share, and the two for a copy and for the windows. So a full node still reads its checkpoints only once.
+const PRELOADED_SIXTEENTHS: u64 = 11;
+
 /// Exists while the node loads its data, and so while no put waits for any thread.
 pub(crate) struct Loading<'a> {
     memory: &'a Memory,
@@ -38,10 +41,11 @@ impl<'a> Loading<'a> {
         is_kept
     }
 
-    /// Whether another checkpoint may be loaded ahead of all records. Even if the records then delete all of those keys,
-    /// and first fill the keys' share with others, the shares that are free until the node serves have room for them.
+    /// Whether there is room for checkpoints that are loaded ahead of their records. Those are dropped again if the records
+    /// of other shards need the room.
     pub(crate) fn has_room_to_preload(&self) -> bool {
-        self.memory.heap_bytes().saturating_sub(self.kept.load(Relaxed)) < self.memory.limit() / 4
+        let keys = self.memory.heap_bytes().saturating_sub(self.kept.load(Relaxed));
+        keys < self.memory.limit() / 16 * PRELOADED_SIXTEENTHS
     }
 }
 

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ed_raft::Time;
 use edkv_cluster::{ClusterId, Placement};
@@ -146,7 +147,9 @@ impl Cluster {
         let (has_room, may_keep) = (&|| !entropy.is_multiple_of(4), &|bytes: u64| (entropy ^ bytes).is_multiple_of(3));
         let preloader = Preloader { placement: &placement, entropy, threads: 1, has_room, may_keep };
         let opened = bootstrap::open_migrated(&placement, || machine.disks.open_log_with(&owner, Some(&preloader)));
-        let opened = opened.expect("a data directory can always be opened");
+        let mut opened = opened.expect("a data directory can always be opened");
+        let looks = AtomicU64::new(entropy);
+        opened.1.limit_preloaded(move || !looks.fetch_add(1, Relaxed).is_multiple_of(29));
         let (cluster, version, is_loss) = (placement.cluster_id, placement.version, opened.1.loss.is_some());
         let process =
             Process::start(number, placement, opened, (&machine.disks.data, machine.file_id), self.now, &mut self.rng);
