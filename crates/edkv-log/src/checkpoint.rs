@@ -214,6 +214,16 @@ impl Reader {
         files.iter().zip([None, Some(files.base)]).map(open).collect::<Result<_>>().map(Reader)
     }
 
+    /// The chunks of the increment alone, for as long as they verify. Call this before reading ahead.
+    pub(crate) fn increment(&self) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let mut file = self.0.get(1).cloned();
+        let next = move || {
+            let mut chunk = Vec::new();
+            file.as_mut()?.read_chunk(&mut chunk, None).ok().map(|()| chunk)
+        };
+        std::iter::from_fn(next).fuse()
+    }
+
     /// What is still to be read.
     pub(crate) fn parts(&self) -> Vec<Part> {
         self.0.iter().map(|reader| (reader.file.clone(), reader.offset..reader.size)).collect()
@@ -231,6 +241,7 @@ impl Reader {
     }
 }
 
+#[derive(Clone)]
 struct FileReader {
     file: Arc<dyn File>,
     name: String,

@@ -8,6 +8,9 @@ use crate::disk::Disk;
 use crate::read_ahead::{self, ReadAhead};
 use crate::{Base, Error, Group, Result};
 
+/// See [`Chunks::increment_start`].
+const FIRST_CHUNKS: usize = 2;
+
 /// Whatever the host has made of a checkpoint.
 pub type Preloaded = Box<dyn Any + Send>;
 
@@ -36,6 +39,7 @@ pub trait Preload: Sync {
 pub struct Chunks<'a, 'b> {
     reader: Result<Reader>,
     base: Base,
+    increment_start: Vec<Vec<u8>>,
     buffer: &'a mut Vec<u8>,
     ahead: Option<ReadAhead<'b>>,
 }
@@ -44,6 +48,11 @@ impl Chunks<'_, '_> {
     /// The file that the first chunks are of.
     pub fn base(&self) -> Base {
         self.base
+    }
+
+    /// The first few chunks of the base's increment, if any. They have verified, and will come again in their turn.
+    pub fn increment_start(&self) -> &[Vec<u8>] {
+        &self.increment_start
     }
 
     /// The next chunk, if there is one and it verifies.
@@ -72,9 +81,11 @@ pub(crate) fn verify(
     (buffer, buffers): &mut (Vec<u8>, read_ahead::Buffers),
 ) -> Result<Verified> {
     let (reader, host) = (Reader::open(disk, group, files), host.filter(|host| host.wants(group)));
-    let parts = host.and(reader.as_ref().ok()).map(Reader::parts).unwrap_or_default();
+    let wanted = host.and(reader.as_ref().ok());
+    let increment_start = wanted.into_iter().flat_map(Reader::increment).take(FIRST_CHUNKS).collect();
+    let parts = wanted.map(Reader::parts).unwrap_or_default();
     let (loaded, reader) = read_ahead::of(&parts, buffers, |ahead| {
-        let mut chunks = Chunks { reader, base: Base(files.base), buffer, ahead };
+        let mut chunks = Chunks { reader, base: Base(files.base), increment_start, buffer, ahead };
         let loaded = host.and_then(|host| host.load(group, &mut chunks));
         while chunks.next_chunk().is_some() {}
         (loaded, chunks.reader)

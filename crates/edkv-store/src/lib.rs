@@ -86,8 +86,8 @@ pub use scan::{CURSOR_BITS, POSITION_BITS, Scan, is_of_order};
 pub use snapshot::Snapshot;
 pub use splits::{Decision, Splits};
 pub use store::{CommitError, Increment, Store};
-pub use table::Relocation;
 pub use table::prefetch::{Fetches, HashedKey, PREFETCH_KEYS, Prefetch};
+pub use table::{Relocation, Replaced};
 pub use transaction::doubt::{EXPIRY_IN_DOUBT, TOLERATED_DOUBT_MS};
 pub use transaction::postponing::{copied_elements, may_set_deadline};
 pub use transaction::{

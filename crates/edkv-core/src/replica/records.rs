@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use ed_raft::{Boot, Config, Entries, Gap, HistoryId, Index, NodeId, Stored, Term, Write};
 use edkv_log::{Base, Batch, Chunks, Log, Preloaded, Recovered};
-use edkv_store::{Decision, DecodeError, Store, Work};
+use edkv_store::{Decision, DecodeError, Replaced, Store, Work};
 use serde::{Deserialize, Serialize};
 
 use super::{Mandate, validate_entries};
@@ -199,6 +199,8 @@ struct Replay {
     lender: Option<u32>,
     /// The file that the first snapshot is from, until that has been installed.
     base: Option<Base>,
+    /// The keys that are left out of that snapshot, since an increment follows.
+    replaced: Option<Replaced>,
 }
 
 impl Replay {
@@ -216,6 +218,7 @@ impl Replay {
             child: None,
             lender: None,
             base: None,
+            replaced: None,
         }
     }
 
@@ -291,7 +294,10 @@ impl Replay {
                 self.unfinished = Some(Unfinished::Loading(base.into_unchanged(&changed)?.into()));
             }
             Record::Keys(chunk) => match self.unfinished.as_mut().ok_or(RecoveryError::MissingBegin)? {
-                Unfinished::Loading(store) => store.load_chunk(&chunk)?,
+                Unfinished::Loading(store) => match &mut self.replaced {
+                    Some(replaced) => store.load_chunk_of_base(&chunk, replaced)?,
+                    None => store.load_chunk(&chunk)?,
+                },
                 Unfinished::Deferred(_) => {}
             },
             Record::Write(write) => {
@@ -299,7 +305,11 @@ impl Replay {
                     && let Unfinished::Loading(store) = self.unfinished.take().ok_or(RecoveryError::MissingBegin)?
                 {
                     self.store = *store;
-                    self.base.take().inspect(|base| self.store.track_changes(base.id()));
+                    match (self.base.take(), self.replaced.take()) {
+                        (Some(base), Some(replaced)) => self.store.track_changes_beside(base.id(), replaced),
+                        (Some(base), None) => self.store.track_changes(base.id()),
+                        (None, _) => {}
+                    }
                 }
                 let has_decision = validate_entries(&write.entries)?;
                 self.recent_bytes += write.entries.size();
@@ -344,7 +354,12 @@ pub fn borrowed_from(log: &Recovered, shard: u32) -> Option<u32> {
 /// `hash_seed` is the placement's, or else fresh. Any error is left for `Shard::recover` to meet and report, and so is the
 /// whole checkpoint if memory runs out of room.
 pub fn preload(hash_seed: u64, config: &Config, chunks: &mut Chunks, has_room: &dyn Fn() -> bool) -> Option<Preloaded> {
-    let mut replay = Box::new(Replay { base: Some(chunks.base()), ..Replay::new(hash_seed, config.buffer_bytes) });
+    let replaced = chunks.increment_start().iter().find_map(|chunk| match decode(chunk) {
+        Ok(Record::Changed(changed)) => Replaced::new(&changed),
+        _ => None,
+    });
+    let mut replay =
+        Box::new(Replay { base: Some(chunks.base()), replaced, ..Replay::new(hash_seed, config.buffer_bytes) });
     while let Some(chunk) = chunks.next_chunk() {
         replay.take(0, decode(chunk).ok()?).ok()?;
         if matches!(replay.unfinished, Some(Unfinished::Deferred(_))) || !has_room() {

@@ -7,7 +7,7 @@ use crate::effect::{Change, DecodeError, Kind, decode, decode_checked};
 use crate::garbage::Garbage;
 use crate::record::unpack;
 use crate::table::prefetch::{BATCH_KEYS, Prefetch, fetch, prefetch_all};
-use crate::table::{Key, Run, Table};
+use crate::table::{Key, Replaced, Run, Table};
 use crate::types::prefetch_edits;
 use crate::undo::{Target, Undo};
 use crate::work::Work;
@@ -136,6 +136,23 @@ impl Store {
 
     /// Loads one chunk of a snapshot. The store must hold nothing but earlier chunks. Without a feed, any order will do.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        self.load_all_but_keys(chunk).map(|changes| load(&mut self.keyspace.table, &changes, None))
+    }
+
+    /// Like [`Self::load_chunk`], for a base. Leaves out the keys that its increment replaces. Fails if the chunk copies a
+    /// key, which a snapshot never does, since that may be one of those.
+    pub fn load_chunk_of_base(&mut self, chunk: &[u8], replaced: &mut Replaced) -> Result<(), DecodeError> {
+        let changes = self.load_all_but_keys(chunk)?;
+        if changes.iter().any(|(_, encoded)| matches!(unpack(encoded).kind, Kind::Copy | Kind::Clear)) {
+            return Err(DecodeError::Malformed);
+        }
+        let replaced = Some(replaced).filter(|it| it.suits(&self.keyspace.table));
+        load(&mut self.keyspace.table, &changes, replaced);
+        Ok(())
+    }
+
+    /// Returns the changes that are left for the table.
+    fn load_all_but_keys<'a>(&mut self, chunk: &'a [u8]) -> Result<Vec<Hashed<'a>>, DecodeError> {
         let (table, mut changes, mut has_only_strings) = (&self.keyspace.table, Vec::new(), true);
         decode_checked(chunk, |change, encoded| {
             has_only_strings &= change.kind == Kind::String;
@@ -147,8 +164,7 @@ impl Store {
             changes.retain(|(_, encoded)| self.load_unless_of_a_key(&unpack(encoded), encoded));
         }
         self.ceiling.is_loaded |= !changes.is_empty();
-        load(&mut self.keyspace.table, &changes);
-        Ok(())
+        Ok(changes)
     }
 
     /// Returns whether the change is left for the table.
@@ -186,11 +202,21 @@ fn fetch_ahead_of(effect: &[u8]) {
     }
 }
 
-fn load(table: &mut Table, changes: &[Hashed]) {
+fn load(table: &mut Table, changes: &[Hashed], mut replaced: Option<&mut Replaced>) {
     let apply = |table: &mut Table, &(hash, encoded): &Hashed| _ = Decoded::of_snapshot(hash, encoded).apply(table);
+    let mut wanted = Vec::new();
     for run in Run::all_of(changes.iter().map(|&(hash, _)| hash)) {
-        let (first, rest) = changes[run.keys.clone()].split_first().expect("no run is empty");
-        run.begin(table, first.0, |table| apply(table, first));
+        let mut changes = &changes[run.keys.clone()];
+        if let Some(replaced) = &mut replaced {
+            wanted.clear();
+            wanted.extend(changes.iter().filter(|(hash, encoded)| !replaced.leaves_out(*hash, encoded.len())));
+            changes = &wanted;
+        }
+        let Some((first, rest)) = changes.split_first() else { continue };
+        match &mut replaced {
+            Some(replaced) => replaced.begin(&run, changes.len(), table, first.0, |table| apply(table, first)),
+            None => _ = run.begin(table, 0, first.0, |table| apply(table, first)),
+        }
         if run.is_scattered() {
             for batch in rest.chunks(BATCH_KEYS) {
                 let batch = Vec::from_iter(batch.iter().map(|&(hash, encoded)| Decoded::of_snapshot(hash, encoded)));

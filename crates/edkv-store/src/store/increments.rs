@@ -5,13 +5,18 @@
 use super::Store;
 use crate::effect::DecodeError;
 use crate::snapshot::Snapshot;
-use crate::table::Filter;
+use crate::table::{Filter, Replaced};
 
 impl Store {
     /// Begins to track the changes to the committed state as it is now, under the name `base`. Tracking ends by itself
     /// once half of the keys have changed, or all have been replaced, or the store has been split.
     pub fn track_changes(&mut self, base: u64) {
         self.keyspace.track(base);
+    }
+
+    /// Like [`Self::track_changes`], for a store that has loaded `base` [without](Self::load_chunk_of_base) some keys.
+    pub fn track_changes_beside(&mut self, base: u64, replaced: Replaced) {
+        replaced.track(&mut self.keyspace.table, base);
     }
 
     /// Ends [tracking](Self::track_changes).

@@ -46,6 +46,10 @@ impl Filter {
         (rest.is_empty() && !filter.words.is_empty()).then_some(filter)
     }
 
+    pub(super) fn hasher(&self) -> Hasher {
+        Hasher { seed: self.seed }
+    }
+
     #[inline(always)]
     pub(super) fn admits(&self, hash: u64) -> bool {
         let (word, bits) = bits_of(hash, self.words.len());
@@ -78,9 +82,14 @@ impl Clone for Tracking {
 impl Table {
     /// Begins to track the changes since `base`, which lacks those of the keys with the `changed` hashes.
     pub(crate) fn track(&mut self, base: u64, changed: impl Iterator<Item = u64>) {
-        let words: Arc<[_]> = (0..self.len() / KEYS_PER_WORD + 1).map(|_| AtomicU64::new(0)).collect();
+        self.track_with(base, (0, 0), changed);
+    }
+
+    /// The same, for a base that has so many more keys, and so much more memory, than the table.
+    pub(super) fn track_with(&mut self, base: u64, (keys, memory): (usize, usize), changed: impl Iterator<Item = u64>) {
+        let words: Arc<[_]> = (0..(self.len() + keys) / KEYS_PER_WORD + 1).map(|_| AtomicU64::new(0)).collect();
         let room = words.len() * KEYS_PER_WORD / 2;
-        let marks = Marks { words, base, base_memory: self.memory(), stale_bytes: 0, room };
+        let marks = Marks { words, base, base_memory: self.memory() + memory, stale_bytes: 0, room };
         changed.for_each(|hash| marks.add(hash));
         self.tracking = Tracking(Some(Box::new(marks)));
     }
@@ -138,7 +147,7 @@ impl Table {
     /// Deletes the keys that `filter` admits.
     pub(crate) fn remove_admitted(&mut self, filter: &Filter) {
         let (mut next, mut names, mut found) = (Some(0), Vec::new(), Vec::new());
-        let hasher = Some(Hasher { seed: filter.seed }).filter(|&it| it != self.hasher);
+        let hasher = Some(filter.hasher()).filter(|&it| it != self.hasher);
         while let Some(position) = next {
             let segment;
             (segment, next) = self.segment_at(position);

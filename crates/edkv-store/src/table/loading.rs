@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use super::segment::MAX_RECORDS;
-use super::{POSITION_BITS, SLOT_BITS, Table};
+use super::{Filter, POSITION_BITS, SLOT_BITS, Table};
 
 /// What a run is taken to have, if it may go on in the next chunk.
 const USUAL_RECORDS: usize = MAX_RECORDS * 2 / 3;
@@ -52,16 +52,69 @@ impl Run {
         self.keys.len() > MAX_RECORDS
     }
 
-    /// Makes room in `table` for the keys, and has `set` add the one with the hash `first`.
-    pub(crate) fn begin(&self, table: &mut Table, first: u64, set: impl FnOnce(&mut Table)) {
-        let count = self.keys.len();
-        let expected = if self.is_last { count.max(USUAL_RECORDS) } else { count };
-        if table.root.segment(self.start).is_some_and(|it| !it.has_room_for(expected) && it.ends_before(self.start)) {
+    /// Makes room in `table` for the keys, and has `set` add the one with the hash `first`. The last segment is still to get
+    /// `owed` earlier keys. Returns whether the run goes to that segment.
+    pub(crate) fn begin(&self, table: &mut Table, owed: usize, first: u64, set: impl FnOnce(&mut Table)) -> bool {
+        let (count, last) = (self.keys.len(), table.root.segment(self.start));
+        let expected = owed + if self.is_last { count.max(USUAL_RECORDS) } else { count };
+        let is_cut = last.is_some_and(|it| !it.has_room_for(expected) && it.ends_before(self.start));
+        let is_joined = last.is_some() && !is_cut;
+        if is_cut {
             table.root.cut(self.start, &mut table.tally);
         }
         set(table);
         if let Some(segment) = table.root.segment_mut(first) {
-            segment.reserve(count - 1, &mut table.tally);
+            segment.reserve(count - 1 + if is_joined { owed } else { 0 }, &mut table.tally);
         }
+        is_joined
+    }
+}
+
+/// The keys of a base that its [increment](crate::Increment) replaces, and that need not be loaded only to be deleted.
+pub struct Replaced {
+    filter: Filter,
+    /// The hash and the size of each change that has been left out. It is smaller than the change's record would be.
+    left_out: Vec<(u64, u32)>,
+    /// How many of those belong in the last segment. The increment will bring most of them back.
+    owed: usize,
+}
+
+impl Replaced {
+    /// `changed` is the increment's [list of changed keys](crate::Increment::open).
+    pub fn new(changed: &[u8]) -> Option<Self> {
+        Some(Self { filter: Filter::decode(changed)?, left_out: Vec::new(), owed: 0 })
+    }
+
+    /// With another seed, the table's hashes mean nothing to the filter.
+    pub(crate) fn suits(&self, table: &Table) -> bool {
+        self.filter.hasher() == table.hasher
+    }
+
+    /// Whether the change of `bytes`, to the key with `hash`, is to be left out.
+    #[inline(always)]
+    pub(crate) fn leaves_out(&mut self, hash: u64, bytes: usize) -> bool {
+        let is_replaced = self.filter.admits(hash);
+        self.left_out.extend(is_replaced.then_some((hash, bytes as u32)));
+        is_replaced
+    }
+
+    /// [`Run::begin`], for a run of which only `wanted` keys are not left out.
+    pub(crate) fn begin(
+        &mut self,
+        run: &Run,
+        wanted: usize,
+        table: &mut Table,
+        first: u64,
+        set: impl FnOnce(&mut Table),
+    ) {
+        let owed = if run.begin(table, self.owed, first, set) { self.owed } else { 0 };
+        self.owed = owed + run.keys.len() - wanted;
+    }
+
+    /// Has `table` track the changes since `base`, as if it had loaded all keys and then deleted these.
+    pub(crate) fn track(self, table: &mut Table, base: u64) {
+        let bytes = self.left_out.iter().map(|&(_, bytes)| bytes as usize).sum::<usize>();
+        table.track_with(base, (self.left_out.len(), bytes + bytes / 8), std::iter::empty());
+        self.left_out.into_iter().for_each(|(hash, bytes)| table.mark(hash, bytes as usize));
     }
 }

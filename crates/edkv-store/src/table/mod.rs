@@ -31,6 +31,7 @@ use triomphe::Arc;
 pub(crate) use self::blocks::{MAX_PAGED_BYTES, suits_block};
 pub(crate) use self::changes::Filter;
 use self::changes::{Tracking, stored_bytes};
+pub use self::loading::Replaced;
 pub(crate) use self::loading::Run;
 use self::node::{Contents, Node};
 pub(crate) use self::reader::Reader;

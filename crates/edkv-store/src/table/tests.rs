@@ -248,7 +248,7 @@ fn load(source: Table, seed: u64, keys_per_chunk: usize) -> (Table, usize) {
                 set(table, key, Some((&model[key].0, None)));
                 addresses.push(address(table, key));
             };
-            run.begin(&mut table, hashes[run.keys.start], |table| add(table, &chunk[run.keys.start]));
+            run.begin(&mut table, 0, hashes[run.keys.start], |table| add(table, &chunk[run.keys.start]));
             chunk[run.keys][1..].iter().for_each(|key| add(&mut table, key));
         }
     }
@@ -284,7 +284,7 @@ fn room_that_is_made_for_a_slot_without_keys_leaves_no_empty_branch() {
     let (mut table, random) = (filled(1, b"v"), &mut fastrand::Rng::with_seed(1));
     for name in (1..100).map(key) {
         let hash = table.key(name.as_bytes()).hash;
-        Run::all_of(std::iter::repeat_n(hash, 1000))[0].begin(&mut table, hash, |_| ());
+        Run::all_of(std::iter::repeat_n(hash, 1000))[0].begin(&mut table, 0, hash, |_| ());
         assert!((0..20).all(|_| table.any(random).is_some()));
     }
     check(table, [(key(0).into_bytes(), (b"v".into(), None))].into());

@@ -1,6 +1,6 @@
 //! Increments. `mixed.rs` has them meet every type of data.
 
-use edkv_store::{Decision, Increment, Store};
+use edkv_store::{Decision, Increment, Replaced, Store};
 use edkv_wire::{SLOTS, Split};
 use proptest::prelude::*;
 
@@ -8,14 +8,24 @@ use crate::leader::{Leader, chunks, contents, reload};
 
 const BASE: u64 = 7;
 
-/// Loads a base and an increment as a start does.
+/// Loads a base and an increment in both ways that a start has.
 pub(crate) fn load_increment(base: &[Vec<u8>], increment: Increment, seed: u64) -> Store {
-    let (mut store, (changed, snapshot)) = (Store::new(seed), increment.open());
-    base.iter().for_each(|chunk| store.load_chunk(chunk).unwrap());
-    store.track_changes(BASE);
-    let mut store = store.into_unchanged(&changed).unwrap();
-    chunks(snapshot).iter().for_each(|chunk| store.load_chunk(chunk).unwrap());
-    store
+    let (changed, snapshot) = increment.open();
+    let (mut whole, mut thinned, mut replaced) = (Store::new(seed), Store::new(seed), Replaced::new(&changed).unwrap());
+    for chunk in base {
+        whole.load_chunk(chunk).unwrap();
+        thinned.load_chunk_of_base(chunk, &mut replaced).unwrap();
+    }
+    whole.track_changes(BASE);
+    thinned.track_changes_beside(BASE, replaced);
+    let later = chunks(snapshot);
+    let [whole, thinned] = [whole, thinned].map(|store| {
+        let mut store = store.into_unchanged(&changed).unwrap();
+        later.iter().for_each(|chunk| store.load_chunk(chunk).unwrap());
+        store
+    });
+    assert!(contents(&mut reload(whole.snapshot(), 1)) == contents(&mut reload(thinned.snapshot(), 1)));
+    thinned
 }
 
 fn filled(keys: usize) -> Leader {
@@ -73,6 +83,20 @@ fn a_store_that_has_loaded_an_increment_can_give_the_next() {
         leader.commit_all();
         assert_restores(&leader, &base, 1);
     }
+}
+
+#[test]
+fn a_base_is_loaded_without_the_keys_that_its_increment_replaces() {
+    let mut leader = filled(30_000);
+    let base = take_base(&mut leader);
+    (0..9000).for_each(|key| _ = leader.run(&format!("SET k{key} {:064}", 0)));
+    leader.commit_all();
+    let (changed, _) = leader.store.increment(BASE).unwrap().open();
+    let (mut store, mut replaced) = (Store::new(1), Replaced::new(&changed).unwrap());
+    base.iter().for_each(|chunk| store.load_chunk_of_base(chunk, &mut replaced).unwrap());
+    assert!((20_000..=21_000).contains(&contents(&mut store).len()));
+    let [before, after] = [&leader.store, &assert_restores(&leader, &base, 1)].map(|it| it.increment_size().unwrap().1);
+    assert!(before.abs_diff(after) < before / 10, "{before} bytes, and then {after}");
 }
 
 #[test]

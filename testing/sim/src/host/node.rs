@@ -116,7 +116,8 @@ impl Host for Node {
                 &mut io.rng,
             );
         }
-        let (log, recovered) = disk.open(id, Options { segment_bytes, min_log_bytes: 2 * segment_bytes }, &mut io.rng);
+        let (log, recovered) =
+            disk.open(id, Options { segment_bytes, min_log_bytes: 2 * segment_bytes }, &scenario.config, &mut io.rng);
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let control = Control::new(io.rng.u64(..));
         let eagerness = if scenario.trial.is_some() { 100 } else { io.rng.pick(&[10, 100, 100]) };

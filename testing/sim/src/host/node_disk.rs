@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ed_raft::NodeId;
-use edkv_core::replica::{FirstReplica, create_replicas};
-use edkv_log::{FreshnessMarker, Log, MemDisk, Options, Owner, Recovered};
+use ed_raft::{Config, NodeId};
+use edkv_core::replica::{FirstReplica, create_replicas, preload};
+use edkv_log::{Chunks, FreshnessMarker, Group, Log, MemDisk, Options, Owner, Preload, Preloaded, Recovered};
 use fastrand::Rng;
 
 use super::Disk;
@@ -53,9 +53,35 @@ impl Truth {
     }
 }
 
+/// Loads most checkpoints while they are verified, mostly with the last start's seed, and keeps some of the log.
+struct Preloader<'a> {
+    id: NodeId,
+    config: &'a Config,
+    entropy: u64,
+}
+
+impl Preload for Preloader<'_> {
+    fn threads(&self) -> usize {
+        1
+    }
+
+    fn may_keep(&self, bytes: u64) -> bool {
+        (self.entropy >> 8 ^ bytes).is_multiple_of(3)
+    }
+
+    fn wants(&self, group: Group) -> bool {
+        !(self.entropy ^ u64::from(group)).is_multiple_of(4)
+    }
+
+    fn load(&self, _: Group, chunks: &mut Chunks) -> Option<Preloaded> {
+        let seed = if self.entropy.is_multiple_of(5) { self.entropy } else { self.id.0.into() };
+        preload(seed, self.config, chunks, &|| true)
+    }
+}
+
 impl NodeDisk {
     /// Recovers the directory, perhaps after some attempts that crash halfway.
-    pub(crate) fn open(&mut self, id: NodeId, options: Options, rng: &mut Rng) -> (Log, Recovered) {
+    pub(crate) fn open(&mut self, id: NodeId, options: Options, config: &Config, rng: &mut Rng) -> (Log, Recovered) {
         let owner = Owner { cluster: "simulated".into(), node: id.0 };
         // The other disks tear a write at any byte.
         self.data.set_sector_bytes((id.0 % 2 == 1).then_some(SECTOR_BYTES));
@@ -63,8 +89,10 @@ impl NodeDisk {
         let is_behind = !self.truth.reached.is_empty() && self.truth.lacks_what_was_seen_by(&tmpfs);
         let lacks_data = tmpfs.files().get(DATA_MARKER).is_some_and(|marker| !self.truth.reached.contains(marker));
         let is_doubtful = tmpfs.files().values().any(|marker| self.truth.doubtful.contains(marker));
-        let open =
-            |entropy| edkv_log::open(Arc::new(data.clone()), FreshnessMarker::on(&tmpfs), &owner, options, entropy);
+        let open = |entropy: u64| {
+            let (marker, preloader) = (FreshnessMarker::on(&tmpfs), Preloader { id, config, entropy });
+            edkv_log::open_with(Arc::new(data.clone()), marker, &owner, options, entropy, Some(&preloader))
+        };
         while rng.percent(20) {
             let entropy = rng.u64(..);
             self.crash_during(rng, || open(entropy).map(drop));
@@ -95,7 +123,7 @@ impl NodeDisk {
 
     /// Writes the initial, empty replica of each group, given the group's voters.
     pub(crate) fn create(&mut self, id: NodeId, groups: impl Iterator<Item = (u32, Vec<NodeId>)>, rng: &mut Rng) {
-        let (mut log, _) = self.open(id, Options::default(), rng);
+        let (mut log, _) = self.open(id, Options::default(), &Config::default(), rng);
         let replicas =
             groups.map(|(shard, voters)| FirstReplica { shard, voters, chunks: Vec::new(), is_restored: false });
         create_replicas(&mut log, super::HISTORY, replicas).expect("no fault has been planned yet");
