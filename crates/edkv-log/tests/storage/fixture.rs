@@ -38,6 +38,10 @@ impl Preload for Loader {
         1
     }
 
+    fn may_keep(&self, bytes: u64) -> bool {
+        (bytes + u64::from(self.declined)).is_multiple_of(2)
+    }
+
     fn load(&self, group: Group, chunks: &mut Chunks) -> Option<Preloaded> {
         let items = std::iter::from_fn(|| chunks.next_chunk().map(<[u8]>::to_vec));
         Some(Box::new(items.map(|item| (group != self.declined).then_some(item)).collect::<Option<Vec<_>>>()?))

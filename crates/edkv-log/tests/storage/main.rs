@@ -7,6 +7,7 @@ mod fixture;
 mod increments;
 mod marker;
 mod member_file;
+mod reading_once;
 mod real_files;
 mod reclaiming;
 mod renumbering;
