@@ -23,10 +23,10 @@ pub(crate) struct Loading<'a> {
 }
 
 impl<'a> Loading<'a> {
-    /// Each of the `cores` gets two threads, so that one can compute while the other waits for the device.
+    /// There are at least two threads, so that one can compute while the other waits for the device.
     pub(super) fn new(memory: &'a Memory, cores: usize) -> Self {
         (memory.allocator.set_loading)(true);
-        let threads = (2 * cores).min((memory.shares().clients / BYTES_PER_REPLAY) as usize);
+        let threads = cores.max(2).min((memory.shares().clients / BYTES_PER_REPLAY) as usize);
         Self { memory, threads, kept: AtomicU64::new(0) }
     }
 
