@@ -30,11 +30,16 @@ pub(super) struct Branch {
     starts_before: [u8; DIGITS / WORD_BITS],
 }
 
+/// How many bits follow the first digit in which two positions differ.
+pub(super) fn shift_between(one: u64, other: u64) -> Option<u32> {
+    Some((one ^ other).checked_ilog2()?.checked_sub(LEAST_SHIFT)? / DIGIT_BITS * DIGIT_BITS + LEAST_SHIFT)
+}
+
 impl Branch {
     /// A branch with one empty child, which reads the first digit in which two positions differ. `None` if the table does
     /// not keep that digit.
     pub(super) fn between(one: u64, other: u64, tally: &mut Tally) -> Option<Self> {
-        let shift = (one ^ other).checked_ilog2()?.checked_sub(LEAST_SHIFT)? / DIGIT_BITS * DIGIT_BITS + LEAST_SHIFT;
+        let shift = shift_between(one, other)?;
         if shift < u64::BITS - POSITION_BITS {
             return None;
         }

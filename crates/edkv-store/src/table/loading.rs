@@ -9,11 +9,15 @@
 
 use std::ops::Range;
 
+use super::branch::shift_between;
 use super::segment::MAX_RECORDS;
-use super::{Filter, POSITION_BITS, SLOT_BITS, Table};
+use super::{Filter, POSITION_BITS, SLOT_BITS, Table, slot_of};
 
 /// What a run is taken to have, if it may go on in the next chunk.
 const USUAL_RECORDS: usize = MAX_RECORDS * 2 / 3;
+
+/// So few keys of a slot show no density.
+const FEWEST_KEYS: usize = 16;
 
 /// Some consecutive keys of a chunk.
 pub(crate) struct Run {
@@ -35,7 +39,7 @@ impl Run {
         }
         let (mut runs, mut most_before) = (Vec::<Self>::new(), 0);
         for (at, (position, least)) in positions.zip(least_from.iter().copied()).enumerate() {
-            if most_before < least {
+            if most_before < least && (at == 0 || could_end_a_segment(most_before, least, &least_from)) {
                 let free_bits = if at == 0 { u64::BITS - SLOT_BITS } else { (most_before ^ least).ilog2() };
                 if let Some(before) = runs.last_mut() {
                     (before.keys.end, before.is_last) = (at, false);
@@ -68,6 +72,19 @@ impl Run {
         }
         is_joined
     }
+}
+
+/// A split leaves a segment's keys partly in order, so not every such point ends a segment. An end lies between two slots.
+/// Or else the slot may need several segments, and the end lies between two digits that hold more than a key each.
+/// `least_from` has the least position from each key of the chunk on.
+fn could_end_a_segment(before: u64, after: u64, least_from: &[u64]) -> bool {
+    let is_dense = |shift: u32| {
+        let [start, end] = [0, 1].map(|more| least_from.partition_point(|&it| slot_of(it) < slot_of(after) + more));
+        let (keys, digits) = (end - start, (least_from[end - 1] - least_from[start]) >> shift);
+        let may_have_more = keys > FEWEST_KEYS && (start == 0 || end == least_from.len());
+        (keys > MAX_RECORDS || may_have_more) && 3 * digits <= 2 * keys as u64
+    };
+    slot_of(before) < slot_of(after) || shift_between(before, after).is_some_and(is_dense)
 }
 
 /// The keys of a base that its [increment](crate::Increment) replaces, and that need not be loaded only to be deleted.

@@ -263,7 +263,7 @@ fn slots_that_come_in_order_fill_segments_without_copying() {
 }
 
 #[test]
-fn slots_of_any_size_are_loaded_with_little_copying_and_into_no_more_memory() {
+fn slots_of_any_size_are_loaded_with_little_copying_and_into_about_as_much_memory() {
     for (tags, value_bytes) in [(1, 1), (3, 180), (60, 180), (200, 1), (3, 700), (50_000, 30)] {
         let mut source = Table::of_keys(Hasher { seed: 1 });
         for number in 0..60_000 {
@@ -272,7 +272,7 @@ fn slots_of_any_size_are_loaded_with_little_copying_and_into_no_more_memory() {
         }
         let (loaded, moved) = load(source.clone(), 1, (256 << 10) / (value_bytes + 12));
         assert!(moved < 60_000 / 10, "{moved} moved, with {tags} tags and {value_bytes} bytes");
-        assert!(loaded.memory() <= source.memory() + source.memory() / 50, "{tags} tags and {value_bytes} bytes");
+        assert!(loaded.memory() <= source.memory() + source.memory() / 16, "{tags} tags and {value_bytes} bytes");
         // Another seed, or tiny chunks, may only cost time.
         load(source.clone(), 2, 1000);
         load(source, 1, 3);

@@ -96,7 +96,7 @@ fn a_base_is_loaded_without_the_keys_that_its_increment_replaces() {
     base.iter().for_each(|chunk| store.load_chunk_of_base(chunk, &mut replaced).unwrap());
     assert!((20_000..=21_000).contains(&contents(&mut store).len()));
     let [before, after] = [&leader.store, &assert_restores(&leader, &base, 1)].map(|it| it.increment_size().unwrap().1);
-    assert!(before.abs_diff(after) < before / 10, "{before} bytes, and then {after}");
+    assert!(before.abs_diff(after) < leader.store.memory() as u64 / 20, "{before} bytes, and then {after}");
 }
 
 #[test]
