@@ -2,6 +2,8 @@
 
 2027-01-08
 
+> **Superseded in part** by [Loading at the speed of the disk](3840-loading-at-the-speed-of-the-disk.md).
+
 ## Reading
 
 A checkpoint prefetched a whole segment, and then copied its records in the order of the index. Now it walks each page from its start, while the next is prefetched.

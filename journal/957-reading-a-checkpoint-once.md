@@ -2,6 +2,8 @@
 
 2027-01-08
 
+> **Superseded in part** by [Loading at the speed of the disk](3840-loading-at-the-speed-of-the-disk.md).
+
 **The problem.** A node with 10 million keys should lead again 5 s after it starts. In the first 4 s of a start, 29% of the CPU went to verifying checkpoints, and a sixth to page faults.
 Nearly all of the 29% was the first read of fresh pages of the page cache, probably because this virtual machine gives its free pages back to its host.
 
