@@ -68,8 +68,10 @@ pub struct Preloader<'a> {
     pub entropy: u64,
     /// How many checkpoints may be loaded side by side.
     pub threads: usize,
-    /// Whether memory can be spared for one more. Its keys may include many that later records delete.
+    /// Whether memory can be spared for more of them. Their keys may include many that later records delete.
     pub has_room: &'a (dyn Fn() -> bool + Sync),
+    /// See [`Preload::may_keep`].
+    pub may_keep: &'a (dyn Fn(u64) -> bool + Sync),
 }
 
 impl Preload for Preloader<'_> {
@@ -77,13 +79,18 @@ impl Preload for Preloader<'_> {
         self.threads
     }
 
-    fn load(&self, group: u32, chunks: &mut Chunks) -> Option<Preloaded> {
+    fn may_keep(&self, bytes: u64) -> bool {
+        (self.may_keep)(bytes)
+    }
+
+    fn wants(&self, group: u32) -> bool {
         // That leaves out the meta group, which is small, and may be about to get another number.
-        if group >= self.placement.slots.shard_count() || !(self.has_room)() {
-            return None;
-        }
+        group < self.placement.slots.shard_count() && (self.has_room)()
+    }
+
+    fn load(&self, group: u32, chunks: &mut Chunks) -> Option<Preloaded> {
         let config = protocol_config(self.placement, group, Duration::ZERO);
-        preload(self.placement.hash_seed.unwrap_or(self.entropy), &config, chunks)
+        preload(self.placement.hash_seed.unwrap_or(self.entropy), &config, chunks, self.has_room)
     }
 }
 
