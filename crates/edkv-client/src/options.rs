@@ -25,7 +25,8 @@ pub struct Options {
     /// leaders of its shards. Keep this above the longest round trip. Default: 50 ms.
     pub suspect_after: Duration,
     /// The least time between two packets on a connection, while the client gets four calls or more in each such time.
-    /// Calls wait up to about this long, and cost the node much less. Zero sends each call at once. Default: 150 µs.
+    /// Calls wait up to about this long, or twice that if their node has lanes, and cost the node much less.
+    /// Zero sends each call at once. Default: 150 µs.
     pub batch_time: Duration,
     /// The most memory that one shard's unanswered calls may hold. The limit applies separately to calls that wait for
     /// durability and to the rest. Further calls fail at once. Default: 64 MiB.

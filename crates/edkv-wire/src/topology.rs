@@ -26,7 +26,12 @@ pub struct ShardInfo {
 impl ShardInfo {
     /// Writes this row.
     pub fn encode(&self, out: &mut Writer) {
-        out.array(7);
+        self.encode_with_lane(None, out);
+    }
+
+    /// Like [`Self::encode`], with an eighth column if the answering node has a `lane` for the shard.
+    pub fn encode_with_lane(&self, lane: Option<usize>, out: &mut Writer) {
+        out.array(7 + usize::from(lane.is_some()));
         out.int(self.shard.into());
         out.int((*self.slots.start()).into());
         out.int((*self.slots.end()).into());
@@ -38,6 +43,13 @@ impl ShardInfo {
         out.bulk(&self.home_zone);
         out.array(self.replicas.len());
         self.replicas.iter().for_each(|replica| out.bulk(replica));
+        lane.into_iter().for_each(|lane| out.int(lane as i64));
+    }
+
+    /// Reads the shard and the lane of a row that has one.
+    pub fn parse_lane(row: &Reply) -> Option<(u32, usize)> {
+        let [shard, _, _, _, _, _, _, lane, ..] = row.as_array()? else { return None };
+        Some((shard.as_int()?, lane.as_int()?))
     }
 
     /// Reads one row. Columns that a later version may add are ignored.

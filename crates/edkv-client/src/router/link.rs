@@ -6,10 +6,12 @@
 //! An immediate link sends each call at once, unless the link is slow. A slow network may be limited in packets, and
 //! one packet for each call would slow it further. So a slow link *batches* calls: for as long as the calls would wait
 //! in network queues anyway, or for a quarter of the round trip if the node is merely distant. A busy client
-//! batches too, for a much shorter time: see [`Pace`].
+//! batches too, for a much shorter time: see [`Pace`]. It may also have an immediate link for each of a node's
+//! [lanes](super::lanes).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::once;
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -75,6 +77,11 @@ pub(super) enum Awaited {
     Nodes,
     /// `ED.SHARDS` for these shards, or for every shard if the list is empty.
     Shards(Vec<u32>),
+    /// `ED.SHARDS` for the [lanes](super::lanes) of these `shards`, of which the client would use so many at `most`.
+    Lanes {
+        shards: Vec<u32>,
+        most: usize,
+    },
 }
 
 impl Awaited {
@@ -85,6 +92,10 @@ impl Awaited {
 
 pub(super) struct Link {
     pub(super) kind: CallKind,
+    /// Zero, unless this is a further immediate link to its node.
+    lane: usize,
+    /// The calls sent since the lanes were last reviewed.
+    calls: u64,
     pub(super) greeted: bool,
     /// The last of the ids that the node has shown for its cluster.
     pub(super) cluster_id: Option<u64>,
@@ -119,6 +130,11 @@ impl Link {
     /// How long the node has been silent while a reply is outstanding.
     pub(super) fn silence(&self, now: Instant) -> Duration {
         if self.greeted && self.awaited.is_empty() { Duration::ZERO } else { now - self.quiet_since }
+    }
+
+    /// Whether this is a lane's link that has yet to open. No call waits for it, so its failure says nothing of the node.
+    pub(super) fn is_optional(&self) -> bool {
+        self.lane > 0 && !self.greeted
     }
 
     /// How long the link has been idle.
@@ -187,8 +203,13 @@ impl Link {
 
     /// Asks for the ids of the node's cluster, with the next requests.
     pub(super) fn ask_ids(&mut self) {
-        if !self.pending().any(|awaited| matches!(awaited, Awaited::Ids)) {
-            self.questions.push(Awaited::Ids);
+        self.ask(Awaited::Ids);
+    }
+
+    /// Sends a `question` with the next requests, unless one of its kind is pending.
+    pub(super) fn ask(&mut self, question: Awaited) {
+        if !self.pending().any(|awaited| discriminant(awaited) == discriminant(&question)) {
+            self.questions.push(question);
         }
     }
 
@@ -210,7 +231,9 @@ impl Link {
     pub(super) fn send_questions(&mut self, outbox: &mut Vec<u8>, now: Instant) {
         for question in std::mem::take(&mut self.questions) {
             let words: Vec<String> = match &question {
-                Awaited::Shards(shards) => once("ED.SHARDS".into()).chain(shards.iter().map(u32::to_string)).collect(),
+                Awaited::Shards(shards) | Awaited::Lanes { shards, .. } => {
+                    once("ED.SHARDS".into()).chain(shards.iter().map(u32::to_string)).collect()
+                }
                 Awaited::Ids => vec!["ED.IDS".into()],
                 _ => vec!["ED.NODES".into()],
             };
@@ -253,6 +276,7 @@ impl Link {
             None => outbox.extend_from_slice(&call.request.bytes),
             Some(id) => id.wrap(call.request.key(), &call.request.bytes, outbox),
         }
+        self.calls += 1;
         let blocks_for = call.request.blocks_for;
         self.await_reply(Awaited::Call(call), now);
         self.quiet_since += blocks_for;
@@ -372,6 +396,35 @@ impl Links {
         self.best(node, kind).unwrap_or_else(|| self.open(node, address, kind, now))
     }
 
+    /// Returns the links of so many `lanes` to `node`, and opens any that are missing. Other lanes' links close once idle.
+    pub(super) fn open_lanes(&mut self, node: NodeId, address: &str, lanes: usize, now: Instant) -> Vec<LinkId> {
+        let mut ids = vec![None; lanes];
+        for (_, (id, link)) in &mut self.links {
+            if id.node == node && link.kind == CallKind::Immediate {
+                link.spacing.is_of_a_lane = link.lane < lanes;
+                ids.get_mut(link.lane).into_iter().for_each(|place| *place = Some(*id));
+            }
+        }
+        let open = |(lane, id): (usize, Option<LinkId>)| {
+            let id = id.unwrap_or_else(|| self.open(node, address, CallKind::Immediate, now));
+            let link = &mut self.links[id.place].1;
+            (link.lane, link.spacing.is_of_a_lane) = (lane, true);
+            id
+        };
+        ids.into_iter().enumerate().map(open).collect()
+    }
+
+    /// For each node, the immediate calls that it has been sent since the last call, and whether it has lanes.
+    pub(super) fn take_call_counts(&mut self) -> BTreeMap<NodeId, (u64, bool)> {
+        let mut counts = BTreeMap::<_, (u64, bool)>::new();
+        for (_, (id, link)) in self.links.iter_mut().filter(|(_, (_, link))| link.kind == CallKind::Immediate) {
+            let (calls, has_lanes) = counts.entry(id.node).or_default();
+            *calls += std::mem::take(&mut link.calls);
+            *has_lanes |= link.spacing.is_of_a_lane;
+        }
+        counts
+    }
+
     pub(super) fn has_immediate_link(&self, node: NodeId) -> bool {
         self.best(node, CallKind::Immediate).is_some()
     }
@@ -389,7 +442,7 @@ impl Links {
     fn best(&self, node: NodeId, kind: CallKind) -> Option<LinkId> {
         let of_node = self.ids.range(LinkId { node, serial: 0, place: 0 }..).take_while(|id| id.node == node);
         let of_node = of_node.map(|id| (id, &self.links[id.place].1));
-        let mut of_kind = of_node.filter(|(_, link)| link.kind == kind);
+        let mut of_kind = of_node.filter(|(_, link)| link.kind == kind && link.lane == 0);
         let existing = match kind {
             CallKind::Immediate => of_kind.next(),
             CallKind::Waiting => of_kind.clone().find(|(_, link)| link.is_free()).or_else(|| {
@@ -417,6 +470,8 @@ impl Links {
         let (due, awaited, questions) = Default::default();
         let link = Link {
             kind,
+            lane: 0,
+            calls: 0,
             greeted: false,
             cluster_id: None,
             deadline: None,

@@ -15,6 +15,9 @@ mod deadline;
 mod deadline_tests;
 mod dropped;
 mod growth;
+#[cfg(test)]
+mod lane_tests;
+mod lanes;
 mod link;
 mod map;
 mod pace;
@@ -39,6 +42,7 @@ pub(crate) use self::cluster::Cluster;
 pub(crate) use self::deadline::Deadline;
 pub(crate) use self::dropped::WriteId;
 use self::growth::Growth;
+use self::lanes::Lanes;
 use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::link::{Dial, MAX_WAITING_LINKS};
 pub(crate) use self::map::Map;
@@ -64,6 +68,7 @@ pub(crate) struct Router {
     active: ActiveShards,
     calls_numbered: u64,
     links: Links,
+    lanes: Lanes,
     revocations: Revocations,
     ids: Ids,
     /// Wakes the driver.
@@ -107,6 +112,7 @@ impl Router {
             queues: QueueId::all(map.shard_count()).map(|_| ShardQueue::new()).collect(),
             refresh_backoffs: vec![Backoff::default(); map.shard_count()],
             links: Links::new(options.clone(), max_waiting_links, wakeup.clone()),
+            lanes: Lanes::default(),
             revocations: Revocations::default(),
             ids: Ids::new(&options),
             active: ActiveShards::default(),
@@ -220,15 +226,15 @@ impl Router {
     /// Makes a queue due on a link to its shard's leader, if the queue has calls that it may send.
     fn make_due(&mut self, id: QueueId, now: Instant) {
         Self::release(&mut self.queues, id);
+        let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| self.queues[id].can_send()) else { return };
+        let lane = self.lane_link(id.shard(), leader).filter(|_| id.kind() == CallKind::Immediate);
         let queue = &mut self.queues[id];
-        let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| queue.can_send()) else { return };
         let link = match queue.link() {
             Some(link) if link.node == leader && queue.due => return self.links.wake_if_batch_due(link, now),
-            Some(link) if link.node == leader => link,
-            // Wait for the old leader's replies, or calls that the old leader refuses would be resent behind later
-            // calls.
+            Some(link) if link.node == leader && lane.is_none_or(|lane| lane == link) => link,
+            // Wait for the old link's replies, or its calls could run, or be resent, behind later calls.
             Some(_) if queue.in_flight() > 0 => return,
-            _ => self.links.choose(leader, self.map.address(leader), id.kind(), now),
+            _ => lane.unwrap_or_else(|| self.links.choose(leader, self.map.address(leader), id.kind(), now)),
         };
         queue.fall_due(link);
         self.links.add_due(link, id, now);
@@ -406,6 +412,10 @@ impl Router {
                 let (rows, listed_in) = (rows(&it.reply, ShardInfo::parse).unwrap_or_default(), link.cluster_id);
                 self.learn_shards(rows, Some(id.node), listed_in, now)
             }
+            (Awaited::Lanes { most, .. }, reply) => {
+                let rows = reply.as_ref().ok().and_then(|it| it.reply.as_array()).unwrap_or_default();
+                self.take_lanes(id.node, most, &Vec::from_iter(rows.iter().filter_map(ShardInfo::parse_lane)), now)
+            }
             (Awaited::Revocation(number), Ok(_)) => {
                 link.ticket.iter().for_each(|own| self.revocations.confirm(&own.issuer, number))
             }
@@ -496,7 +506,7 @@ impl Router {
     fn abandon(&mut self, id: LinkId, cause: &Cause) {
         let Some(link) = self.links.remove(id) else { return };
         // A link that once worked is redialled by the next call. After a failed dial, only refreshes dial the node.
-        if !link.greeted {
+        if !link.greeted && !link.is_optional() {
             self.map.note_failed_dial(id.node, cause);
         }
         let has_writes = link.awaited.iter().any(|(it, _)| matches!(it, Awaited::Call(call) if call.writes()));

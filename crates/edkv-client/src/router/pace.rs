@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 /// A client is busy if it gets this many calls in each `batch_time`, on average.
 const LEAST_CALLS: u32 = 4;
+/// The link of a [lane](super::lanes) waits so many times as long, or two lanes would double the packets.
+const LANE_FACTOR: u32 = 2;
 /// The calls are counted over this long.
 const WINDOW: Duration = Duration::from_millis(20);
 /// After a wait has run over, no call is held for this many times the excess. So callers that wait for each other lose
@@ -39,11 +41,12 @@ pub(super) struct Spacing {
     place: usize,
     last_write: Instant,
     is_holding: bool,
+    pub(super) is_of_a_lane: bool,
 }
 
 impl Spacing {
     pub(super) fn new(place: usize, now: Instant) -> Self {
-        Self { place, last_write: now, is_holding: false }
+        Self { place, last_write: now, is_holding: false, is_of_a_lane: false }
     }
 }
 
@@ -74,7 +77,7 @@ impl Pace {
 
     /// Whether a `link` should hold back the calls that are due now.
     pub(super) fn should_hold(&mut self, link: &mut Spacing, now: Instant) -> bool {
-        let end = link.last_write + self.batch_time;
+        let end = link.last_write + self.batch_time * if link.is_of_a_lane { LANE_FACTOR } else { 1 };
         let holds = self.is_busy && now < end && Some(now) >= self.rests_until;
         if holds && !std::mem::replace(&mut link.is_holding, true) {
             self.waits.push(Reverse((end, link.place)));

@@ -68,6 +68,7 @@ impl Router {
         }
         self.refresh(now);
         self.refresh_periodically(now);
+        self.review_lanes(now);
         self.fall_back_on_seeds(&queues, now);
         self.plan_next_tick(&queues, now);
     }
@@ -109,7 +110,7 @@ impl Router {
         let Some(link) = self.links.get(id) else { return };
         let (silence, idleness) = (link.silence(now), link.idleness(now));
         // Only immediate links count. Silence on a waiting link may just mean that the shard is slow to commit.
-        if link.kind == CallKind::Immediate && silence > self.options.suspect_after {
+        if link.kind == CallKind::Immediate && !link.is_optional() && silence > self.options.suspect_after {
             self.map.set_suspect(id.node, true);
         }
         if silence > self.options.reply_timeout || idleness > IDLE_TIMEOUT {

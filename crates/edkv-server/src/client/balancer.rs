@@ -1,16 +1,60 @@
 //! Decides which client thread moves connections to which. The active threads are kept equally loaded, because the
-//! busiest thread sets the tail latency.
+//! busiest thread sets the tail latency. A connection that keeps to one [lane](crate::threads::Lanes) goes to that lane's
+//! thread, and is the last to leave it.
+
+use std::time::Duration;
 
 use ed_raft::Time;
 use edkv_core::flow::Scaler;
 use edkv_core::flow::tuning::TARGET_UTILIZATION;
 
+use super::affinity::Affinity;
+
 /// A connection that has just ended a long rest will soon need more than it has shown.
 const LEAST_SHARE: f32 = 0.001;
 
+/// A thread sheds the connections of its own lane only once it has had this surplus for so long. Lanes are about even, so
+/// anything less is a burst, or a core that was taken away for a moment.
+const LASTING_SURPLUS: (f32, Duration) = (0.05, Duration::from_millis(200));
+
+/// One thread's part in the balancing.
+pub(super) struct Balancer {
+    me: usize,
+    plan: Plan,
+    /// Lanes count only while each thread in use has one. A thread that has just joined needs its share at once.
+    lanes: usize,
+    /// When the thread last had less than a [`LASTING_SURPLUS`].
+    even_at: Time,
+}
+
+impl Balancer {
+    pub(super) fn new(me: usize) -> Self {
+        Self { me, plan: Plan::Keep, lanes: 0, even_at: Time::ZERO }
+    }
+
+    /// Plans the next period, on a node that has so many `lanes`.
+    pub(super) fn review(&mut self, scaler: &Scaler, lanes: usize, now: Time) {
+        self.plan = Plan::new(scaler, self.me, now);
+        self.lanes = if lanes == scaler.in_use() { lanes } else { 0 };
+        if self.lanes == 0 || !matches!(self.plan, Plan::Shed { surplus, .. } if surplus >= LASTING_SURPLUS.0) {
+            self.even_at = now;
+        }
+    }
+
+    /// The thread to move a connection to, if any. The connection uses `share` of one thread.
+    pub(super) fn place(&mut self, share: f32, affinity: &mut Affinity, now: Time) -> Option<usize> {
+        match affinity.lane(now).filter(|&lane| lane < self.lanes) {
+            None => self.plan.place(share),
+            Some(lane) if lane != self.me => Some(lane),
+            Some(_) if now - self.even_at < LASTING_SURPLUS.1 => None,
+            Some(_) => self.plan.place(share).inspect(|_| affinity.exile(now)),
+        }
+    }
+}
+
 /// What one thread does with its connections until its next load report.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) enum Plan {
+enum Plan {
     Keep,
     /// Move connections worth about `surplus` (a fraction of one thread) to thread `to`.
     Shed {
@@ -25,7 +69,7 @@ pub(super) enum Plan {
 
 impl Plan {
     /// Thread `me`'s plan for the next period.
-    pub(super) fn new(scaler: &Scaler, me: usize, now: Time) -> Self {
+    fn new(scaler: &Scaler, me: usize, now: Time) -> Self {
         let (threads, loads) = (scaler.in_use(), scaler.utilizations(now).collect::<Vec<_>>());
         let idlest = idlest_of(&loads[..threads]);
         // A busier thread tolerates less imbalance, because utilization stops rising once a thread is saturated.
@@ -43,8 +87,8 @@ impl Plan {
         }
     }
 
-    /// The thread to move a connection to, if any. The connection uses `share` of one thread.
-    pub(super) fn place(&mut self, share: f32) -> Option<usize> {
+    /// Like [`Balancer::place`], by load alone.
+    fn place(&mut self, share: f32) -> Option<usize> {
         match self {
             // Moving a heavier connection would only reverse the imbalance, and the connection would move back.
             Self::Shed { to, surplus } if share < *surplus * 1.5 => {
@@ -67,8 +111,6 @@ fn idlest_of(loads: &[f32]) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use edkv_core::flow::tuning::SCALE_DOWN_AFTER;
 
     use super::*;
@@ -108,6 +150,70 @@ mod tests {
             }
             self.threads.iter().map(demand).filter(|&load| load > 0.0).collect()
         }
+    }
+
+    /// Threads whose connections each keep to a lane. They all begin on the first thread.
+    struct Laned {
+        scaler: Scaler,
+        balancers: [Balancer; 3],
+        /// Each with its lane and its thread.
+        connections: Vec<(usize, Affinity, usize)>,
+        now: Time,
+    }
+
+    impl Laned {
+        fn new(lanes: &[usize]) -> Self {
+            let connections = lanes.iter().map(|&lane| (lane, Affinity::default(), 0)).collect();
+            Self { scaler: Scaler::new(3), balancers: [0, 1, 2].map(Balancer::new), connections, now: Time::ZERO }
+        }
+
+        /// Runs for `span`, with these `shares` for a connection of each lane. Returns the number of moves.
+        fn run(&mut self, span: Duration, shares: [f32; 2]) -> usize {
+            let mut moves = 0;
+            for _ in 0..span.div_duration_f32(PERIOD) as u32 {
+                self.now = self.now + PERIOD;
+                for (me, balancer) in self.balancers.iter_mut().enumerate() {
+                    let load = self.connections.iter().filter(|it| it.2 == me).map(|it| shares[it.0]).sum::<f32>();
+                    self.scaler.report(me, load.min(1.0), self.now);
+                    balancer.review(&self.scaler, shares.len(), self.now);
+                    for (lane, affinity, thread) in self.connections.iter_mut().filter(|it| it.2 == me) {
+                        (0..30).for_each(|_| affinity.note(*lane));
+                        *thread = balancer.place(shares[*lane], affinity, self.now).unwrap_or(me);
+                        moves += usize::from(*thread != me);
+                    }
+                }
+            }
+            moves
+        }
+
+        fn count_away(&self) -> usize {
+            self.connections.iter().filter(|(lane, _, thread)| lane != thread).count()
+        }
+    }
+
+    #[test]
+    fn connections_go_to_their_lanes_and_stay_there_through_a_burst() {
+        let mut model = Laned::new(&[0, 0, 1, 1].repeat(5));
+        model.run(SCALE_DOWN_AFTER, [0.06; 2]);
+        assert_eq!(model.count_away(), 0);
+        assert_eq!(model.run(10 * PERIOD, [0.08, 0.05]) + model.run(SCALE_DOWN_AFTER, [0.06; 2]), 0);
+    }
+
+    #[test]
+    fn a_lane_that_stays_too_heavy_sheds_connections_which_try_ever_less_often_to_return() {
+        let mut model = Laned::new(&[0, 1].repeat(10));
+        model.run(60 * SCALE_DOWN_AFTER, [0.09, 0.03]);
+        assert!((2..=4).contains(&model.count_away()), "{}", model.count_away());
+        let moves = model.run(30 * SCALE_DOWN_AFTER, [0.09, 0.03]);
+        assert!(moves <= 20, "{moves}");
+    }
+
+    #[test]
+    fn a_thread_that_joins_gets_its_share_before_it_has_a_lane() {
+        let mut model = Laned::new(&[0, 1].repeat(10));
+        model.run(SCALE_DOWN_AFTER, [0.06; 2]);
+        model.run(15 * PERIOD, [0.1; 2]);
+        assert!(model.connections.iter().filter(|it| it.2 == 2).count() >= 4);
     }
 
     #[test]

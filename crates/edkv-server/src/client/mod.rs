@@ -4,6 +4,7 @@
 //! bytes between the socket and a [`Session`](crate::commands::Session), whose commands `runner` runs.
 
 mod acceptor;
+mod affinity;
 mod arrivals;
 mod authenticate;
 mod balancer;

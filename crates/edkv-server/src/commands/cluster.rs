@@ -56,7 +56,7 @@ fn list_shards(call: &mut Call, args: Args) -> Result {
     if args.len() == 1 {
         return survey::reply(call, Listing::EdShards, |Survey { placement, sightings, .. }, out| {
             out.array(sightings.len());
-            (0..).zip(sightings).for_each(|(shard, it)| write_shard(placement, shard, (it.epoch, it.leader), out));
+            (0..).zip(sightings).for_each(|(shard, it)| row_of(placement, shard, (it.epoch, it.leader)).encode(out));
         });
     }
     call.require_permit(args.len() - 1 > LIGHT_ROWS)?;
@@ -67,21 +67,21 @@ fn list_shards(call: &mut Call, args: Args) -> Result {
     let asked = asked.ok_or_else(|| bad_input(format!("the shards are numbered from 0 to {}", shards - 1)))?;
     call.out().array(asked.len());
     for shard in asked {
-        write_shard(&placement, shard, call.node.host.leader_info(shard), call.out());
+        let row = row_of(&placement, shard, call.node.host.leader_info(shard));
+        row.encode_with_lane(call.node.lanes.of(shard), call.out());
     }
     Ok(())
 }
 
-fn write_shard(placement: &Placement, shard: u32, (epoch, leader): (Term, Option<NodeId>), out: &mut Writer) {
-    let row = ShardInfo {
+fn row_of(placement: &Placement, shard: u32, (epoch, leader): (Term, Option<NodeId>)) -> ShardInfo {
+    ShardInfo {
         shard,
         slots: placement.slots.slots_of(shard),
         epoch: epoch.0,
         leader: leader.and_then(|leader| placement.node(leader.0)).map(|leader| leader.id.clone()),
         home_zone: placement.shards[shard as usize].home_zone.clone(),
         replicas: placement.holders(shard).map(|replica| replica.id.clone()).collect(),
-    };
-    row.encode(out);
+    }
 }
 
 /// `ED.NODES`

@@ -137,7 +137,7 @@ impl Counting {
         }
     }
 
-    pub(super) fn observe(&self, Context { metrics, host, .. }: &Context, client: &Client, observed: &Observed) {
+    pub(super) fn observe(&self, Context { metrics, host, lanes, .. }: &Context, client: &Client, observed: &Observed) {
         let Observation { began, weight, is_rejected: false } = self.observation else { return };
         if weight > 0 {
             let (at, &Observed { name: command, keys, request_bytes, reply_bytes, .. }) =
@@ -147,7 +147,9 @@ impl Counting {
             metrics.samples.add(&sample);
             // Moving a lead would not move the reads from replicas.
             if let Some(slot) = sample.slot().filter(|_| !observed.is_on_replica) {
-                host.cluster.detector.note_traffic(host.cluster.shard_of(slot), weight.into());
+                let shard = host.cluster.shard_of(slot);
+                host.cluster.detector.note_traffic(shard, weight.into());
+                lanes.note_traffic(shard, weight);
             }
         }
         if self.audience.has_monitors && !self.audience.is_unmonitored {

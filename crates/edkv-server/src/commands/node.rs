@@ -22,6 +22,7 @@ use crate::net::security::Security;
 use crate::observe::metrics::Metrics;
 use crate::observe::status::StatusReporter;
 use crate::state::{LocalHost, LockedShard};
+use crate::threads::Lanes;
 
 static TABLE: LazyLock<Table<Context>> = LazyLock::new(|| Table::new(super::rows()));
 
@@ -36,6 +37,7 @@ pub(crate) struct Context {
     pub(crate) security: Security,
     pub(crate) memory: Arc<Memory>,
     pub(crate) metrics: &'static Metrics,
+    pub(crate) lanes: &'static Lanes,
     pub(crate) reporter: &'static StatusReporter,
     pub(crate) started_at: Time,
     /// Random, and different after each start.

@@ -242,6 +242,7 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
         security,
         memory: memory.clone(),
         metrics,
+        lanes: &loads.lanes,
         reporter,
         started_at,
         run_id,

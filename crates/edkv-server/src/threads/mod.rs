@@ -1,5 +1,6 @@
 //! Starts threads and their event loops, and sets their scheduler time slices.
 
+mod lanes;
 mod loads;
 mod log_load;
 mod seat;
@@ -12,6 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
+pub(crate) use self::lanes::Lanes;
 pub(crate) use self::loads::{
     ClientTime, Loads, count_as_replication, count_lock_wait, count_spare_time, is_saturated,
 };
