@@ -26,6 +26,8 @@ use crate::report::{Class, Latency};
 
 /// Beyond this many unanswered requests in one thread, new requests are counted as misses without being sent.
 const MAX_IN_FLIGHT: usize = 100_000;
+/// The same for syncs. Billing has its own connections, so it is still sent and timed while puts have a backlog.
+const MAX_IN_FLIGHT_FOR_SYNCS: usize = 2 * MAX_IN_FLIGHT;
 
 /// A thread that has fallen behind starts this many requests, and then collects answers. Starting the whole backlog
 /// would evict the requests from the CPU cache, and make the thread fall further behind.
@@ -131,9 +133,10 @@ impl OpenLoop {
             |reason| record(generator, Ended { request, started_at: now, outcome: Err(Miss::refused(reason)) }, now);
         // A thread that stayed a timeout behind would send only requests that are bound to time out.
         self.is_skipping = now - request.due > generator.load.workload.timeout / if self.is_skipping { 2 } else { 1 };
+        let is_sync = matches!(request.op, Op::Sync | Op::BurstSync);
         if self.is_skipping {
             refuse("the generator fell behind");
-        } else if self.in_flight() >= MAX_IN_FLIGHT {
+        } else if self.in_flight() >= if is_sync { MAX_IN_FLIGHT_FOR_SYNCS } else { MAX_IN_FLIGHT } {
             refuse("too many in flight");
         } else if generator.load.city.is_some() {
             spawn_local(perform(generator.clone(), request, self.start));
@@ -141,7 +144,7 @@ impl OpenLoop {
             let sent = Sent { request, started_at: now, immediate };
             self.immediate.push(sent, |sent, context| sent.poll(generator, now, context));
         } else if let Driver::Plain(plain) = &generator.driver
-            && !matches!(request.op, Op::Sync | Op::BurstSync)
+            && !is_sync
         {
             send_plainly(generator, plain, request, self.start);
         } else {
