@@ -56,14 +56,14 @@ pub(crate) struct Links {
     cluster: &'static Cluster,
     metrics: &'static Metrics,
     worker: usize,
-    links: BTreeMap<(NodeId, Lane), Rc<Link>>,
+    links: BTreeMap<(NodeId, Purpose), Rc<Link>>,
     next_review: Time,
     placements: watch::Receiver<Arc<Placement>>,
-    needed: BTreeSet<(NodeId, Lane)>,
+    needed: BTreeSet<(NodeId, Purpose)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Lane {
+enum Purpose {
     Common,
     MetaGroup,
     Leases,
@@ -114,7 +114,7 @@ impl Links {
         if let PeerMessage::Raft(message @ Message { body: Body::Stalled(Some(_)), .. }, _) = &peer_message {
             self.copy_challenge(to, shard, message);
         }
-        let link = self.to(to, self.lane_of(shard));
+        let link = self.to(to, self.purpose_of(shard));
         let mut queued = link.queued.borrow_mut();
         // Windows bound the entries for a stuck peer, but nothing bounds heartbeats. Snapshot chunks are kept, because
         // they are never resent.
@@ -129,7 +129,7 @@ impl Links {
 
     fn copy_challenge(&mut self, to: NodeId, shard: u32, message: &Message) {
         let lease = self.cluster.settings().timing.lease;
-        let link = self.to(to, Lane::Leases);
+        let link = self.to(to, Purpose::Leases);
         if link.challenges.borrow_mut().take_turn(shard, clock::now().time, lease) {
             let peer_message = PeerMessage::Raft(message.clone(), None);
             link.queued.borrow_mut().push(&Frame::PeerMessage { shard, peer_message });
@@ -138,7 +138,7 @@ impl Links {
 
     /// Like [`Self::queue`], for a message of the node itself.
     pub(crate) fn queue_lease(&mut self, to: NodeId, message: LeaseMessage) {
-        let link = self.to(to, Lane::Leases);
+        let link = self.to(to, Purpose::Leases);
         let mut queued = link.queued.borrow_mut();
         if queued.len() < KEPT_BYTES || !link.is_stuck(clock::now().time) {
             queued.push(&Frame::Lease(message));
@@ -147,7 +147,7 @@ impl Links {
 
     /// When this thread's connection for the entries of `shard` last carried bytes to `peer`.
     pub(crate) fn carried_at(&self, peer: NodeId, shard: u32) -> Time {
-        self.links.get(&(peer, self.lane_of(shard))).map_or(Time::ZERO, |link| link.carried_at.get())
+        self.links.get(&(peer, self.purpose_of(shard))).map_or(Time::ZERO, |link| link.carried_at.get())
     }
 
     pub(crate) fn send_queued(&self) {
@@ -161,10 +161,10 @@ impl Links {
     pub(crate) fn review(&mut self, now: Time) -> Time {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
-            for (peer, lane) in self.needed() {
-                self.to(peer, lane);
+            for (peer, purpose) in self.needed() {
+                self.to(peer, purpose);
                 if self.worker == CONTROL_THREAD {
-                    self.to(peer, Lane::Leases);
+                    self.to(peer, Purpose::Leases);
                 }
             }
             self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
@@ -175,13 +175,13 @@ impl Links {
     }
 
     /// The links that the placement calls for.
-    fn needed(&mut self) -> BTreeSet<(NodeId, Lane)> {
+    fn needed(&mut self) -> BTreeSet<(NodeId, Purpose)> {
         if self.placements.has_changed().is_ok_and(|it| it) {
             let (placement, me) = (self.placements.borrow_and_update().clone(), self.cluster.me.number);
             let links_for = |group| {
-                let (peers, lane) =
-                    (placement.group(group).holders().filter(move |&peer| peer != me), self.lane_of(group));
-                peers.map(move |peer| (NodeId(peer), lane))
+                let (peers, purpose) =
+                    (placement.group(group).holders().filter(move |&peer| peer != me), self.purpose_of(group));
+                peers.map(move |peer| (NodeId(peer), purpose))
             };
             self.needed = placement.groups_on(me).flat_map(links_for).collect();
         }
@@ -199,12 +199,12 @@ impl Links {
     }
 
     /// Nothing queues on the control thread's connections, so there the meta group needs none of its own.
-    fn lane_of(&self, group: u32) -> Lane {
-        if group == META_GROUP && self.worker != CONTROL_THREAD { Lane::MetaGroup } else { Lane::Common }
+    fn purpose_of(&self, group: u32) -> Purpose {
+        if group == META_GROUP && self.worker != CONTROL_THREAD { Purpose::MetaGroup } else { Purpose::Common }
     }
 
-    fn to(&mut self, peer: NodeId, lane: Lane) -> &Link {
-        let link = self.links.entry((peer, lane)).or_insert_with(|| {
+    fn to(&mut self, peer: NodeId, purpose: Purpose) -> &Link {
+        let link = self.links.entry((peer, purpose)).or_insert_with(|| {
             let link = Rc::new(Link { answered_at: Cell::new(clock::now().time), ..Link::default() });
             let sending = link.clone().run(self.cluster, self.metrics, peer, self.worker);
             tokio::task::spawn_local(count_as_replication(sending));
