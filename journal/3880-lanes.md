@@ -58,7 +58,7 @@ The command was `edkv bench --start --data /dev/shm/t --node-cores 3 --keys 4000
 Both builds got quicker from run to run, and the new one always went second. But its worst run at the million beats two of the old one's.
 An earlier comparison on such a machine was spoiled, since its host took 3 to 19 cores.
 
-On the busy Intel machine at 750,000 puts, lanes took 7.59 cores against 7.83, and the bytes that waited over 1.2 ms in the node fell from 13% to 4%. The clients saw no gain there: put p99 was 1.2 to 15 ms with lanes, and 1.5 to 9 without, apart from a stall of the generators.
+On the busy Intel machine at 750,000 puts, lanes took 7.59 cores against 7.83. The clients saw no gain there: put p99 was 1.2 to 15 ms with lanes, and 1.5 to 9 without, apart from a stall of the generators.
 
 At 550,000 puts, lanes followed a machine's death, a crash, two returns, six splits and changes between two and three loops, with no wrong answer. That was one run of each, of the trial build.
 
