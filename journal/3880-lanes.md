@@ -60,7 +60,23 @@ An earlier comparison on such a machine was spoiled, since its host took 3 to 19
 
 On the busy Intel machine at 750,000 puts, lanes took 7.59 cores against 7.83. The clients saw no gain there: put p99 was 1.2 to 15 ms with lanes, and 1.5 to 9 without, apart from a stall of the generators.
 
-At 550,000 puts, lanes followed a machine's death, a crash, two returns, six splits and changes between two and three loops, with no wrong answer. That was one run of each, of the trial build.
+At 550,000 puts, lanes followed a machine's death, a crash, two returns, six splits and changes between two and three loops, with no wrong answer. That was one run of each, of the trial build, and the final build repeated the faults.
+The client of `6eb4aff7` on new nodes, and the new client on its nodes, each carried that load with no miss and no wrong answer.
+
+## What it costs elsewhere
+
+These took turns on the busy Intel machine, in runs of 4 to 6 s.
+
+| Load | Figure | Before | After |
+|---|---|---|---|
+| Kestrel's | Put p99 | 0.78, 0.62, 0.66, 0.53, 0.57, 0.60 | 0.72, 1.18, 0.77, 0.54, 0.58, 0.61 |
+| | Cores | 2.95, 3.06, 2.86, 2.73, 2.83, 3.22 | 2.92, 2.87, 3.09, 2.74, 2.69, 3.02 |
+| The same on plain connections, whose generators were 2 ms late | Put p50 | 0.15, 0.16, 0.14 | 0.14, 0.15, 0.15 |
+| | Put p99 | 24, 25, 5.1 | 4.3, 234, 14 |
+| | Cores | 5.25, 5.65, 5.38 | 5.38, 5.24, 5.32 |
+| A flood of pipelines without lanes, on three cores a node | Million puts a second | 2.10, 1.97, 1.87 | 2.34, 1.89, 2.01 |
+
+The tails on plain connections are too noisy to compare, and the 234 was not traced. A client on lanes pays up to 0.15 ms more for its hold.
 
 ## What stands in the way
 

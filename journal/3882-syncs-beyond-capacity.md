@@ -17,6 +17,7 @@ Smaller nodes leave the generators room. Each row is one run of 12 or 15 s on 16
 
 **An overloaded node still serves billing in time,** since billing has its own connections and light ones go first.
 In the second run, generators reached their limit of 100,000 requests in flight. They then counted everything as missed without sending it, syncs too. Syncs now have twice that limit.
+With that, 900,000 puts on two cores a node missed no sync. But its generators were 987 ms late at p99, and so sync p99 was 1,008.
 
 ## What is left
 
