@@ -19,7 +19,11 @@ use super::Leader;
 use super::storing::DiskCheck;
 use crate::probation::Cause;
 use crate::raft_core::RaftCore;
-use crate::{AppendEntries, Body, ChangeError, Member, Message, NodeId, Phase, Release, Time};
+use crate::{AppendEntries, Body, ChangeError, DiskState, Member, Message, NodeId, Phase, Release, Time};
+
+/// A voter that is in no majority, as one that is being rebuilt, has this many leases to join one after a follower has begun to
+/// retire. That follower's host must wait longer for the leader's word, or it leaves a leader that can commit nothing.
+const LEASES_TO_JOIN_A_MAJORITY: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Handover {
@@ -165,15 +169,22 @@ impl Leader {
     pub(crate) fn is_quorum_leaving(&self, core: &RaftCore, now: Time) -> bool {
         let mut checks = self.followers.values().filter_map(|it| it.disk_check);
         let is_own_disk_hung = checks.any(|check| check.has_leader_failed(core, now));
-        // `None` for a voter that is gone, or that would remain only to store nothing.
+        let mut retirements = self.followers.values().filter_map(|it| it.retiring_since);
+        let has_waited = retirements.any(|since| now - since >= core.config.lease * LEASES_TO_JOIN_A_MAJORITY);
+        let may_count = |voter: &Member, disk_state: Option<DiskState>| {
+            !has_waited || disk_state.is_some_and(|it| voter.counts_with(it))
+        };
+        // `None` for a voter that is gone, or that would remain only to help no commit.
         let is_retiring = |voter: &Member| {
             let Some(progress) = self.followers.get(&voter.id) else {
-                return (core.retiring || !is_own_disk_hung).then_some(core.retiring);
+                let is_of_use = !is_own_disk_hung && may_count(voter, Some(core.disk_state()));
+                return (core.retiring || is_of_use).then_some(core.retiring);
             };
             let is_retiring = progress.phase == Phase::Retiring;
             let may_be_queued = !is_retiring && progress.answered.is_some();
             let limit = if may_be_queued { core.config.queue_timeout() } else { core.config.lease };
-            let is_of_use = is_retiring || !progress.storing.has_stopped(&core.config);
+            let is_of_use =
+                is_retiring || (!progress.storing.has_stopped(&core.config) && may_count(voter, progress.disk_state));
             (is_of_use && progress.silence(now, self.elected_at) < limit).then_some(is_retiring)
         };
         let membership = core.log.membership();

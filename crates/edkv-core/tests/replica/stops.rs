@@ -1,4 +1,6 @@
-//! A leader that is stopped ends its term before its node exits, so that the next term records no cut.
+//! A leader that is stopped ends its term before its node exits, so that the next term records no cut. No stop strands a put.
+
+use std::time::Duration;
 
 use ed_raft::Release;
 use edkv_core::stopping::Stopping;
@@ -73,4 +75,45 @@ fn a_leader_that_gives_up_on_its_tail_releases_its_term_and_begins_no_other() {
     (0..2000).for_each(|_| group.tick());
     let replica = group.shards[0].replica();
     assert_eq!((replica.term(), replica.status().release()), (last.term, Some(Release(last))));
+}
+
+/// Node 2 has returned with an empty disk, which takes about `rebuild` to store the shard's 8 MiB.
+fn with_a_rebuilding_follower(rebuild: Duration) -> Group {
+    let mut group = Group::new();
+    group.fill(8);
+    group.start(2, None);
+    group.disk_rates.insert(2, ((8 << 20) as f64 / rebuild.as_secs_f64()) as u64);
+    (0..50).for_each(|_| group.tick());
+    group
+}
+
+/// Stops node 1, while node 0 takes a put in each millisecond. The puts go on for a second more.
+fn stop_a_follower_under_load(group: &mut Group) {
+    let lease = group.shards[1].replica().config().lease;
+    let put_and_tick = |group: &mut Group| {
+        _ = group.set(0, b"trip", b"begun");
+        group.tick();
+    };
+    group.shards[1].retire();
+    let mut stopping = Stopping::new(group.now.time);
+    while !stopping.may_exit(group.now.time, lease, &[group.shards[1].stop_status()], None) {
+        put_and_tick(group);
+    }
+    group.cut_off.insert(1);
+    (0..1000).for_each(|_| put_and_tick(group));
+    group.wait();
+}
+
+#[test]
+fn a_follower_that_stops_beside_a_rebuilding_one_strands_no_put() {
+    let mut group = with_a_rebuilding_follower(Duration::from_secs(8));
+    stop_a_follower_under_load(&mut group);
+    assert_eq!(group.shards[0].stop_status().unconfirmed, 0);
+}
+
+#[test]
+fn a_follower_that_stops_beside_one_that_is_nearly_rebuilt_leaves_the_shard_serving() {
+    let mut group = with_a_rebuilding_follower(Duration::from_millis(400));
+    stop_a_follower_under_load(&mut group);
+    assert_eq!((group.serving(), group.shards[0].stop_status().unconfirmed), (vec![0], 0));
 }
