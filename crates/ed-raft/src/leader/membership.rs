@@ -161,6 +161,12 @@ impl Leader {
             && (keeps_up || progress.flushed == core.log.last().index)
     }
 
+    /// Whether follower `id` has answered within a lease, and has not stopped storing.
+    pub(crate) fn is_working(&self, core: &RaftCore, now: Time, id: NodeId) -> bool {
+        let config = &core.config;
+        self.followers.get(&id).is_some_and(|it| !it.is_gone_for(config.lease, now, self.elected_at, config))
+    }
+
     pub(super) fn has_fit_majority(&self, core: &RaftCore, now: Time, membership: &Membership) -> bool {
         membership.is_majority(|member| self.is_fit(core, now, member))
     }
@@ -191,8 +197,7 @@ impl Leader {
     pub(crate) fn prepare_reboot(&mut self, core: &mut RaftCore, now: Time, id: NodeId) -> bool {
         self.wake(core, now);
         let (membership, elected_at) = (core.log.membership(), self.elected_at);
-        let is_gone_for =
-            |span, it: &Progress| it.silence(now, elected_at) >= span || it.storing.has_stopped(&core.config);
+        let is_gone_for = |span, it: &Progress| it.is_gone_for(span, now, elected_at, &core.config);
         // A new leader counts a silence from its election, so a short one shows nothing.
         let has_answered = |it: &Progress| it.heard().is_some() && !is_gone_for(core.config.lease, it);
         let is_present = |it: &Member| self.followers.get(&it.id).is_none_or(has_answered);

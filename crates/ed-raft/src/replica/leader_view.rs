@@ -37,6 +37,11 @@ impl LeaderView<'_> {
             .is_ok_and(|leader| member.is_some_and(|member| leader.is_fit(&self.replica.core, now, member)))
     }
 
+    /// On a leader, whether follower `id` answers and stores, however far behind it is.
+    pub fn is_working(self, now: Time, id: NodeId) -> bool {
+        self.replica.as_leader().is_ok_and(|leader| leader.is_working(&self.replica.core, now, id))
+    }
+
     /// On a leader, the last index that waits for no link to a quorum. It may still wait for their disks.
     pub fn delivered(self) -> Option<Index> {
         self.replica.as_leader().ok().map(|leader| leader.delivered(&self.replica.core))

@@ -312,6 +312,46 @@ fn a_follower_that_is_under_half_as_fast_as_the_quorum_does_not_slow_a_flood() {
     assert!(rate >= 35, "{rate} MiB a second");
 }
 
+/// Floods slow disks with values of 1 MB. Returns the longest wait of the writer in the six seconds after `fault`, which comes
+/// after so many `millis`.
+fn longest_wait_after(millis: u32, fault: impl FnOnce(&mut Group)) -> Duration {
+    let (mut group, mut flood, value) = (Group::new(), Client::default(), vec![0; 1_000_000]);
+    group.disk_rates.extend([1, 2].map(|node| (node, 5 << 20)));
+    let mut flood_for = |group: &mut Group, millis| {
+        let mut taken_at = group.now.time;
+        let wait = |_| {
+            flood.send_values(group, 20, &value);
+            taken_at = if std::mem::take(&mut flood.taken) > 0 { group.now.time } else { taken_at };
+            run(group, 1, &mut []);
+            group.now.time - taken_at
+        };
+        (0..millis).map(wait).max().unwrap_or_default()
+    };
+    flood_for(&mut group, millis);
+    fault(&mut group);
+    flood_for(&mut group, 6000)
+}
+
+#[test]
+fn a_writer_of_large_values_waits_for_no_dead_follower() {
+    for millis in [0, 2000, 3100] {
+        // The other follower takes up to 0.6 s for the values that are in flight at the start.
+        let wait = longest_wait_after(millis, |group| _ = group.cut_off.insert(2));
+        assert!(wait < Duration::from_millis(650), "a wait of {wait:?}, after {millis} ms");
+    }
+}
+
+#[test]
+fn a_writer_of_large_values_waits_for_a_hung_disk_only_until_that_has_shown() {
+    for millis in [0, 2000, 3100] {
+        let wait = longest_wait_after(millis, |group| {
+            group.disk_rates.remove(&2);
+            group.slow_disks.insert(2, Duration::from_secs(100));
+        });
+        assert!(wait < 6 * Duration::from_millis(200), "a wait of {wait:?}, after {millis} ms");
+    }
+}
+
 #[test]
 fn catching_up_starts_slowly_again_after_each_outage() {
     let (mut group, mut client) = (Group::new(), Client::default());
