@@ -289,6 +289,13 @@ impl<'a> Transaction<'a> {
         self.abort = self.write(Change::feed(&shrink_body(part, through))).err();
     }
 
+    /// Has the command wait until the background expiry has removed elements of `key`, which then goes before other keys.
+    #[cold]
+    pub(crate) fn wait_for_expiry_of(&mut self, key: &[u8]) -> Abort {
+        self.scratch.await_expiry_of(key);
+        Abort::Wait(MustWait::Expiry)
+    }
+
     /// Deletes expired keys, until `budget` of them are gone or a tenth as many segments have been searched.
     pub(crate) fn expire(&mut self, budget: usize) {
         self.delete_expired(budget);
@@ -309,7 +316,8 @@ impl<'a> Transaction<'a> {
             if left == 0 || self.is_aborted() || !self.may_have_expired_keys() {
                 return;
             }
-            for record in self.keyspace.table.take_expired(self.context.now_ms, left) {
+            let awaited = self.take_awaited().map(|record| vec![record]);
+            for record in awaited.unwrap_or_else(|| self.keyspace.table.take_expired(self.context.now_ms, left)) {
                 left = left.saturating_sub(self.expire_record(record, left));
             }
             if self.scratch.effect.len() > self.context.room {
@@ -317,6 +325,14 @@ impl<'a> Transaction<'a> {
                 return;
             }
         }
+    }
+
+    /// The collection that a command has waited for longest, of those that still have something expired.
+    fn take_awaited(&mut self) -> Option<Kept> {
+        let (table, now_ms) = (&self.keyspace.table, self.context.now_ms);
+        let if_due =
+            |key: Box<[u8]>| table.get(table.key(&key)).filter(|it| it.expiries().0 < now_ms).map(Record::keep);
+        std::iter::from_fn(|| self.scratch.awaited_keys.pop_front()).find_map(if_due)
     }
 
     /// Deletes an expired key, or some expired elements of a collection. Returns how much of `budget` that used.

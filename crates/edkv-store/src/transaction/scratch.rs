@@ -1,12 +1,15 @@
 //! What outlives one transaction: the buffers that the next will reuse, and the store's source of chance.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 
 use super::events::EventLog;
 use crate::lines::{claim, claim_for_record};
 
 /// The capacity that the buffers keep between transactions. Small, because a node may have a thousand stores.
 pub(super) const KEPT_EFFECT_BYTES: usize = 4 << 10;
+/// A command that finds no place asks again after the next batch of expiry.
+const MAX_AWAITED_KEYS: usize = 16;
 
 /// Buffers that transactions reuse, so that a put allocates nothing.
 pub(crate) struct Scratch {
@@ -19,6 +22,8 @@ pub(crate) struct Scratch {
     pub(crate) last_setting: u64,
     /// See [`Transaction::unlogged_copies`](super::Transaction::unlogged_copies).
     pub(super) unlogged_copies: usize,
+    /// The collections whose expired elements commands have had to wait for, oldest first. At most [`MAX_AWAITED_KEYS`].
+    pub(super) awaited_keys: VecDeque<Box<[u8]>>,
 }
 
 impl Scratch {
@@ -30,6 +35,13 @@ impl Scratch {
             last_time_us: 0,
             last_setting: 0,
             unlogged_copies: 0,
+            awaited_keys: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn await_expiry_of(&mut self, key: &[u8]) {
+        if self.awaited_keys.len() < MAX_AWAITED_KEYS && self.awaited_keys.iter().all(|it| **it != *key) {
+            self.awaited_keys.push_back(key.into());
         }
     }
 

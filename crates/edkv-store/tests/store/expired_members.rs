@@ -47,7 +47,6 @@ fn a_transaction_with_late_members_still_waits_for_many_older_ones() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the count waits for other keys")]
 fn a_count_waits_only_for_the_expired_members_of_its_own_set() {
     let mut leader = with_one_lasting_driver();
     (0..20_000).for_each(|number| _ = leader.run(&format!("SET trip:{number} 1 PXAT 2000")));
@@ -59,5 +58,43 @@ fn a_count_waits_only_for_the_expired_members_of_its_own_set() {
         leader.append();
         batches += 1;
     }
-    assert!(batches < 10, "known issue: the count waits for other keys, through {batches} batches");
+    assert!(batches < 10, "the count waits for other keys, through {batches} batches");
+}
+
+#[test]
+fn searches_and_counts_of_many_sets_and_hashes_all_go_before_other_keys() {
+    let mut leader = Leader::new();
+    (0..20_000).for_each(|number| _ = leader.run(&format!("SET trip:{number} 1 PXAT 2000")));
+    let fields: String = (0..300).map(|number| format!(" driver:{number} 1")).collect();
+    let mut waiting = Vec::new();
+    for city in 0..20 {
+        leader.run(&format!("GEOADD drivers:{city} 4.91 52.37 stays"));
+        leader.run(&pings(300, 2100).replace("drivers", &format!("drivers:{city}")));
+        waiting.push(format!("GEOSEARCH drivers:{city} FROMLONLAT 4.9 52.37 BYRADIUS 5 km ASC COUNT 10"));
+        leader.run(&format!("HSET offers:{city} stays 1"));
+        leader.run(&format!("HSETEX offers:{city} PXAT 2100 FIELDS 300{fields}"));
+        waiting.push(format!("HLEN offers:{city}"));
+    }
+    leader.context.now_ms = 2200;
+    assert!(waiting.iter().all(|command| leader.run(command) == WAITS));
+    // A batch removes 256 elements, which is enough for one command.
+    for _ in 0..waiting.len() {
+        leader.store.expire(leader.context, 128);
+        leader.append();
+        waiting.retain(|command| leader.run(command) == WAITS);
+    }
+    assert_eq!(waiting, [""; 0]);
+}
+
+#[test]
+fn a_set_that_was_awaited_and_then_replaced_loses_nothing() {
+    let mut leader = with_one_lasting_driver();
+    leader.run("SET trip 1 PXAT 2000");
+    leader.run(&pings(300, 2100));
+    leader.context.now_ms = 2200;
+    assert_eq!(leader.run("ZCARD drivers"), WAITS);
+    leader.run("SET drivers none PXAT 9000");
+    leader.store.expire(leader.context, 128);
+    leader.append();
+    assert_eq!((leader.run("EXISTS drivers"), leader.store.len()), ("1".into(), 1));
 }

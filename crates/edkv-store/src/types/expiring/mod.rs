@@ -9,7 +9,7 @@
 //! | The elements that a search or scan meets | [`remove_met`] | The expired elements that were met |
 //! | Ranks, counts, or every element | [`Expiring::without_expired`] | Every expired element |
 //!
-//! A command that finds over [`most_expired`] waits for the leader's background expiry. A collection in which every element
+//! A command that finds over [`most_expired`] waits for the leader's background expiry, which takes that collection first. A collection in which every element
 //! has expired is an expired key, and one change deletes it.
 
 mod index;
@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 pub(crate) use self::index::{Deadlines, Expiries, Name};
 use crate::commands::Result;
 use crate::effect::Change;
-use crate::transaction::{Abort, MustWait, Transaction};
+use crate::transaction::Transaction;
 use crate::varint;
 
 /// The most expired elements that one command removes, besides those that it names.
@@ -72,7 +72,7 @@ pub(super) trait Expiring<'k>: Sized {
         if expired.is_empty() {
             return Ok(self);
         }
-        check_count(transaction, expired.len())?;
+        check_count(transaction, key, expired.len())?;
         let body = removal_of(expired);
         drop(self);
         remove(transaction, key, &body)?;
@@ -86,7 +86,7 @@ pub(super) fn remove_met<'n>(
     key: &[u8],
     names: impl ExactSizeIterator<Item = &'n [u8]>,
 ) -> Result {
-    check_count(transaction, names.len())?;
+    check_count(transaction, key, names.len())?;
     remove(transaction, key, &removal_of(names))
 }
 
@@ -96,8 +96,8 @@ pub(super) fn encode_removal(name: &[u8], body: &mut Vec<u8>) {
     varint::put_option(None, body, varint::put);
 }
 
-fn check_count(transaction: &Transaction, expired: usize) -> Result {
-    if expired > most_expired(transaction) { Err(Abort::Wait(MustWait::Expiry).into()) } else { Ok(()) }
+fn check_count(transaction: &mut Transaction, key: &[u8], expired: usize) -> Result {
+    if expired > most_expired(transaction) { Err(transaction.wait_for_expiry_of(key).into()) } else { Ok(()) }
 }
 
 fn removal_of<'n>(names: impl IntoIterator<Item = &'n [u8]>) -> Vec<u8> {
