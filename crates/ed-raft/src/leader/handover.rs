@@ -50,7 +50,8 @@ impl Leader {
         }
         let fit = membership.voters().filter(|it| it.id != core.id && it.has_vote() && self.is_fit(core, now, it));
         let mut successors: Vec<NodeId> = fit.map(|member| member.id).collect();
-        successors.retain(|id| self.followers[id].phase == Phase::Running);
+        // Writes pause until the successor has the whole log.
+        successors.retain(|id| self.followers[id].phase == Phase::Running && self.followers[id].is_close(core));
         successors.sort_by_key(|&id| (self.lag(core, id), self.followers[&id].round_trip));
         successors
     }

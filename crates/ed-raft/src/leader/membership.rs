@@ -97,8 +97,13 @@ impl Leader {
         }
         let next = change.applied_to(membership).filter(|_| change != Change::Demote(core.id));
         let next = next.ok_or(ChangeError::Inapplicable)?;
+        let is_gone = |it: &Progress| it.is_gone_for(core.config.grace_period(), now, self.elected_at, &core.config);
+        let is_vote_unused =
+            matches!(change, Change::Share(_, voter) if self.followers.get(&voter).is_some_and(is_gone));
+        let is_ready =
+            |it: &Member| self.is_fit(core, now, it) || (is_vote_unused && self.may_take_unused_vote(core, now, it));
         if let Change::Promote(id) | Change::Share(id, _) = change
-            && membership.member(id).is_some_and(|member| !member.has_vote() && !self.is_fit(core, now, member))
+            && membership.member(id).is_some_and(|member| !member.has_vote() && !is_ready(member))
         {
             return Err(ChangeError::NotReady);
         }
@@ -139,10 +144,19 @@ impl Leader {
         let Some(progress) = self.followers.get(&member.id) else {
             return member.is_verified_by(core.disk_state()) && !core.retiring;
         };
-        let is_verified = progress.disk_state.is_some_and(|disk_state| member.is_verified_by(disk_state));
-        is_verified
-            && progress.is_close(core)
-            && core.log.position(progress.flushed).is_some_and(|entry| entry.term == core.term())
+        progress.is_caught_up(core, now) && self.is_sound(core, now, member, progress)
+    }
+
+    /// Whether `member` is current, or only lags. A voter that lags is better than none, since it catches up as soon as commits
+    /// wait for it. So a load that the member cannot keep up with does not leave the group a voter short.
+    fn may_take_unused_vote(&self, core: &RaftCore, now: Time, member: &Member) -> bool {
+        let only_lags = |it: &Progress| it.is_trailing(core, now) && self.is_sound(core, now, member, it);
+        self.is_current(core, now, member) || self.followers.get(&member.id).is_some_and(only_lags)
+    }
+
+    /// Whether a follower is verified, responsive, storing and able to vote.
+    fn is_sound(&self, core: &RaftCore, now: Time, member: &Member, progress: &Progress) -> bool {
+        progress.disk_state.is_some_and(|disk_state| member.is_verified_by(disk_state))
             && !progress.storing.has_stopped(&core.config)
             && self.is_responsive(core, now, progress)
             && matches!(progress.phase, Phase::Running | Phase::Probation)
@@ -226,7 +240,8 @@ impl Leader {
         let membership = core.log.membership();
         let stepped = |it: &Member| {
             let is_absent = self.followers.get(&it.id).is_some_and(|progress| is_absent(it.id, progress));
-            let standing = write_off::next_standing(it.standing, is_absent, || self.is_current(core, now, it))?;
+            let standing =
+                write_off::next_standing(it.standing, is_absent, || self.may_take_unused_vote(core, now, it))?;
             Some(membership.with(Member { standing, ..*it }))
         };
         membership.voters().filter_map(stepped).find(|next| self.has_fit_majority(core, now, next))

@@ -20,15 +20,11 @@ pub(super) fn trial_write_at(config: &Config, since: Time) -> Time {
 }
 
 /// The step that is due for a voter of this `standing`, if any.
-pub(super) fn next_standing(
-    standing: Standing,
-    is_absent: bool,
-    is_current: impl FnOnce() -> bool,
-) -> Option<Standing> {
+pub(super) fn next_standing(standing: Standing, is_absent: bool, is_back: impl FnOnce() -> bool) -> Option<Standing> {
     match standing {
         Standing::Good => is_absent.then_some(Standing::Suspended),
         Standing::Suspended if is_absent => Some(Standing::WrittenOff),
-        _ if is_absent || !is_current() => None,
+        _ if is_absent || !is_back() => None,
         Standing::WrittenOff if !mutant::on("reinstate-in-one-entry") => Some(Standing::Suspended),
         Standing::WrittenOff | Standing::Suspended => Some(Standing::Good),
     }

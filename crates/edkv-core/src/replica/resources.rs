@@ -251,9 +251,10 @@ impl Shard {
 
     fn recipient(&self, now: Now, state: FollowerState) -> Recipient {
         let gate = self.gate(now.time);
-        let can_keep_up = self.replica.membership().is_voter(state.id)
-            && gate.short_disk_of(state.id).is_none()
-            && self.replica.peers().is_working(now.time, state.id);
+        let is_needed =
+            self.replica.membership().is_voter(state.id) || self.moving.awaits(&self.replica, now.time, &state);
+        let can_keep_up =
+            is_needed && gate.short_disk_of(state.id).is_none() && self.replica.peers().is_working(now.time, state.id);
         let is_home = self.leader_transfer.is_home(state.id);
         let disk_wait = self.reports.loads(state.id)[1].slow_flushes();
         Recipient { state, room: gate.limit_in_flight(&state), can_keep_up, is_home, disk_wait, snapshot_bytes: None }

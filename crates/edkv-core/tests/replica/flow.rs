@@ -17,11 +17,11 @@ const DISK_BYTES_PER_SECOND: u64 = 20 << 20;
 
 /// A connection, and what became of its puts.
 #[derive(Default)]
-struct Client {
+pub(crate) struct Client {
     rate: WriteRate,
     taken: u32,
-    throttled: u32,
-    refused: u32,
+    pub(crate) throttled: u32,
+    pub(crate) refused: u32,
 }
 
 impl Client {
@@ -54,7 +54,7 @@ fn with_narrow_disks(nodes: &[u32]) -> Group {
 }
 
 /// Runs for so many milliseconds, with each client sending so many puts in each. Returns the tail's greatest age.
-fn run(group: &mut Group, millis: u32, clients: &mut [(&mut Client, u32)]) -> Duration {
+pub(crate) fn run(group: &mut Group, millis: u32, clients: &mut [(&mut Client, u32)]) -> Duration {
     let tick = |_| {
         clients.iter_mut().for_each(|(client, puts)| client.send(group, *puts));
         // A node whose disk is the bottleneck is busy for as long as that disk's queue lasts.

@@ -4,6 +4,7 @@ mod applying;
 mod backups;
 mod boot_clocks;
 mod budget;
+mod busy;
 mod catching_up;
 mod chance;
 mod checkpoints;

@@ -20,7 +20,7 @@ fn one_shard() -> Placement {
 }
 
 impl Group {
-    fn order_a_split(&mut self) {
+    pub(crate) fn order_a_split(&mut self) {
         let split =
             Split { parent: 0, child: 1, first: 0, at: SLOTS / 2, last: SLOTS - 1, order: 1, epoch: 0, index: 0 };
         for shard in &mut self.shards {

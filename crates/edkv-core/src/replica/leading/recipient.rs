@@ -16,7 +16,7 @@ pub(in crate::replica) struct Recipient {
     pub(in crate::replica) state: FollowerState,
     /// The most bytes in flight that its disk and its memory allow.
     pub(in crate::replica) room: Option<u64>,
-    /// Whether writers may wait for it: it is a voter, and it answers, stores and has room.
+    /// Whether writers may wait for it: it is a voter or is to become one, and it answers, stores and has room.
     pub(in crate::replica) can_keep_up: bool,
     /// Whether it is the shard's home, and so takes the lead once it has caught up.
     pub(in crate::replica) is_home: bool,

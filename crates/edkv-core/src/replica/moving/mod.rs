@@ -15,7 +15,7 @@ mod steps;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ed_raft::{Change, Floor, NodeId, Replica, Time};
+use ed_raft::{Change, Floor, FollowerState, NodeId, Replica, Time};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::deletion::Deletion;
@@ -117,6 +117,13 @@ impl Moving {
         self.steps_for(replica).is_some_and(|steps| steps.need_handover())
     }
 
+    /// Whether the move waits for `learner` to gain on the writers. It need not during the first copy, which has a rate limit.
+    pub(super) fn awaits(&self, replica: &Replica, now: Time, learner: &FollowerState) -> bool {
+        self.target.as_ref().is_some_and(|it| it.members.contains(&learner.id))
+            && (learner.unsent_bytes.is_some() || self.copies_begun > 1)
+            && !replica.peers().is_fit(now, learner.id)
+    }
+
     /// What `replica`, if it leads, needs the meta group to store.
     pub(super) fn report(&self, replica: &Replica) -> Option<MoveReport> {
         let (floor, target, steps) = (replica.last_change()?, self.target.as_ref()?, self.steps_for(replica)?);
@@ -135,9 +142,9 @@ impl Moving {
     /// A voter has no limit, because the shard lacks a copy until that voter catches up. Each retry doubles the rate: a
     /// copy that is slower than the shard's writes would otherwise restart for ever.
     pub(super) fn next_copy_rate(&mut self, replica: &Replica, to: NodeId) -> Option<u64> {
-        let rate = self.target.as_ref()?.rate.filter(|_| !replica.membership().is_voter(to))?;
+        let target = self.target.as_ref().filter(|_| !replica.membership().is_voter(to))?;
         self.copies_begun += 1;
-        rate.checked_mul(1u64.checked_shl(self.copies_begun - 1)?)
+        target.rate?.checked_mul(1u64.checked_shl(self.copies_begun - 1)?)
     }
 
     fn steps_for<'a>(&'a self, replica: &'a Replica) -> Option<Steps<'a>> {
