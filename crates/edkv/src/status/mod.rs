@@ -93,10 +93,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Shard {
-    /// Whether every node that should hold a replica holds one. Readiness is not enough: a node that has not yet heard
-    /// of a move to it still reports ready.
+    /// Whether every node that should hold a replica holds one that votes. Readiness is not enough: a node that has not yet heard
+    /// of a move to it still reports ready, and so does a learner.
     fn is_whole(&self, cluster_status: &ClusterStatus) -> bool {
-        self.replicas.iter().all(|id| cluster_status.replicas(self.shard).any(|replica| replica.node.id == *id))
+        let holds = |id: &String| cluster_status.replicas(self.shard).any(|replica| replica.node.id == *id);
+        let votes = |id| self.state.as_ref().is_some_and(|it| it.voters.contains(id) && !it.set_aside.contains(id));
+        self.replicas.iter().all(|id| holds(id) && votes(id))
     }
 }
 
@@ -135,4 +137,34 @@ fn shard_table(shards: &[Shard]) -> String {
         row
     };
     table(&["SHARD", "HOME", "REPLICAS", "LEADER", "EPOCH", "CUTS", "KEYS", "SPECULATIVE"], shards.iter().map(row))
+}
+
+#[cfg(test)]
+mod tests {
+    use edkv_client::NodeInfo;
+    use edkv_wire::status::NodeStatus;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_is_whole_only_once_each_of_its_replicas_votes() {
+        let names = |ids: &[&str]| Vec::from_iter(ids.iter().map(|&id| id.to_owned()));
+        let is_whole = |voters, set_aside| {
+            let node = |id: &str| {
+                let (voters, set_aside) = (names(voters), names(set_aside));
+                let replicas = vec![ReplicaStatus { serving: id == "a0", voters, set_aside, ..Default::default() }];
+                let status = NodeStatus { cluster_id: Some("1".into()), ready: true, replicas, ..Default::default() };
+                let info = NodeInfo { id: id.into(), zone: id[..1].into(), address: id.into(), replica: None };
+                Node { info, status: Some(status), error: None, answers_at: None, impostor: None }
+            };
+            let (holders, home_zone) = (["a0", "b0", "c1"], "a".to_owned());
+            let status = ClusterStatus::of(holders.map(node).into(), 1, None);
+            let info =
+                ShardInfo { shard: 0, slots: 0..=16_383, epoch: 1, leader: None, home_zone, replicas: names(&holders) };
+            describe(info, &status).is_whole(&status)
+        };
+        assert!(is_whole(&["a0", "b0", "c1"], &[]));
+        assert!(!is_whole(&["a0", "b0", "c0"], &[]), "c1 is a learner");
+        assert!(!is_whole(&["a0", "b0", "c1"], &["c1"]));
+    }
 }
