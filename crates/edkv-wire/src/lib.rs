@@ -7,6 +7,7 @@
 mod error;
 mod events;
 mod feed;
+pub mod glob;
 pub mod hot;
 pub mod prefixes;
 pub mod psync;
