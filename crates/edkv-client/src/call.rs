@@ -24,6 +24,8 @@ pub(crate) enum CallKind {
     Immediate,
     /// Answered only after the leader has heard from a majority.
     Waiting,
+    /// A plain call whose reply the leader may withhold, because it uses a durable key. The router makes calls so.
+    Withheld,
 }
 
 /// What a call does to its key. This decides whether a call without an answer may be sent again.
@@ -210,8 +212,10 @@ pub(crate) struct Call {
     pub(crate) ticket: Option<Ticket>,
     /// The call's place in its queue, which the router gives it.
     pub(crate) number: u64,
-    /// The call is not sent until this call of the shard's other queue has ended, and those on its slot before it.
+    /// The call is not sent until the calls up to this number have ended that it follows in the shard's other queues.
     pub(crate) held_for: Option<u64>,
+    /// Set in a withheld call that may use plain keys, so that later plain calls on its slot must join its queue.
+    pub(crate) binds_slot: bool,
     /// `Some` once a durable write has been sent with an id.
     pub(crate) id: Option<Box<SentId>>,
 }
@@ -224,7 +228,7 @@ impl Call {
         caller: oneshot::Sender<Outcome>,
         ticket: Option<Ticket>,
     ) -> Self {
-        Self { request, shard, deadline, caller, ticket, number: 0, held_for: None, id: None }
+        Self { request, shard, deadline, caller, ticket, number: 0, held_for: None, binds_slot: false, id: None }
     }
 
     /// Whether the call only [asks](crate::ids) what has become of its write.

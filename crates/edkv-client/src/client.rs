@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::answer::Convert;
-use crate::call::{Access, Call, Outcome, Request, Shape};
+use crate::call::{Access, Call, CallKind, Outcome, Request, Shape};
 use crate::commands::{self, Command, ReadCommands, WriteCommands};
 use crate::publisher::Publisher;
 use crate::replicas::Pools;
@@ -352,8 +352,8 @@ impl Client {
     }
 
     /// See [`Router::is_busy_at`].
-    pub(crate) fn is_busy_at(&self, slot: u16) -> bool {
-        self.0.router.lock().is_busy_at(slot)
+    pub(crate) fn is_busy_at(&self, slot: u16, kind: CallKind) -> bool {
+        self.0.router.lock().is_busy_at(slot, kind)
     }
 
     /// The node in `zone` that has a replica of `shard`.

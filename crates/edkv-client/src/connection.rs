@@ -22,14 +22,17 @@ const MAX_REPLY_BYTES: usize = 512 << 20;
 const READ_BYTES: usize = 16 << 10;
 
 /// A node of 0.1.0 lacks `ED.CLIENT`, and learns the client's release from `ED.FAMILIES`.
-const GREETING: [&[&str]; 6] = [
+const GREETING: [&[&str]; 7] = [
     &["ED.HOLD", "0"],
     &["ED.IDS"],
     &["ED.TICKET"],
     &["ED.DEADLINE"],
     &["ED.FAMILIES"],
     &["ED.CLIENT", env!("CARGO_PKG_VERSION")],
+    ASK_FOR_PATTERNS,
 ];
+/// Asks for the patterns of the durable keys. An older node replies with an error.
+pub(crate) const ASK_FOR_PATTERNS: &[&str] = &["ED.CLIENT", env!("CARGO_PKG_VERSION"), "PATTERNS"];
 
 static IS_OPERATOR: AtomicBool = AtomicBool::new(false);
 static LINK: OnceLock<RoleId> = OnceLock::new();
@@ -78,6 +81,8 @@ pub(crate) struct Greeting {
     pub(crate) deadline: Option<Deadline>,
     /// Whether the cluster's version has [ids of writes](crate::ids).
     pub(crate) keeps_ids: bool,
+    /// The reply to [`ASK_FOR_PATTERNS`].
+    pub(crate) patterns: Option<String>,
 }
 
 pub(crate) fn parse_id(text: &str) -> Option<u64> {
@@ -235,6 +240,7 @@ impl Connection {
                 ticket: Ticket::parse(&replies[2]),
                 deadline: replies[3].as_int().map(|node_ms| Deadline::new(node_ms, asked, Instant::now())),
                 keeps_ids: replies[5].as_int().is_some_and(|version| Version(version) >= Version::FOURTH),
+                patterns: replies[6].as_str().map(str::to_owned),
             }),
         }
     }

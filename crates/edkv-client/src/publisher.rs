@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use crate::answer::Convert;
-use crate::call::{Access, Request};
+use crate::call::{Access, CallKind, Request};
 use crate::scope::Ticket;
 use crate::{Client, Pending, commands};
 
@@ -37,23 +37,25 @@ impl Publisher {
     ) -> Pending<T> {
         let mut last_waiting = self.last_waiting.lock();
         let earlier_message = last_waiting.take().filter(|task| !task.is_finished());
-        let earlier_calls = client.is_busy_at(request.slot).then(|| {
-            // As a read, the mark is answered after the earlier writes to its key.
-            let mut mark = commands::mark(request.key());
-            mark.access = Access::Read;
-            client.start(mark, None, Some)
+        let earlier_calls = [CallKind::Immediate, CallKind::Withheld].map(|kind| {
+            client.is_busy_at(request.slot, kind).then(|| {
+                // As a read, the mark is answered after the earlier writes to its key.
+                let mut mark = commands::mark(request.key());
+                (mark.access, mark.kind) = (Access::Read, kind);
+                client.start(mark, None, Some)
+            })
         });
         let (own, began, (caller, outcome)) = (self.own.clone(), Instant::now(), oneshot::channel());
         let (shard, access) = (client.shard_of(request.key()), request.access);
         let submit = move || _ = own.submit(request, caller, ticket, Some(began));
-        if earlier_message.is_none() && earlier_calls.is_none() {
+        if earlier_message.is_none() && earlier_calls.iter().all(Option::is_none) {
             submit();
         } else {
             *last_waiting = Some(client.pools().runtime.spawn(async move {
                 if let Some(message) = earlier_message {
                     _ = message.await;
                 }
-                if let Some(calls) = earlier_calls {
+                for calls in earlier_calls.into_iter().flatten() {
                     _ = calls.await;
                 }
                 submit();

@@ -73,6 +73,8 @@ pub trait Node: Sized + 'static {
     fn recent_counts(&self, family: Family) -> Counts;
     /// The latest version that the cluster is known to have been finalized at. Takes no shard's lock.
     fn cluster_version(&self) -> edkv_wire::Version;
+    /// The patterns of the setting `durable_keys`, with spaces between them. Takes no shard's lock.
+    fn durable_keys(&self) -> String;
 
     /// Waits for the lock of this node's replica of `shard`, if the node has one.
     fn lock(&self, shard: u32) -> Option<Self::Locked<'_>>;

@@ -1,8 +1,8 @@
-//! Order across a shard's two queues, behind a write whose future was dropped.
+//! Order across a shard's queues, behind a write whose future was dropped.
 //!
 //! Such a write goes on, and its caller can no longer await it. Later calls in its own queue follow it anyway. A later
-//! call on its slot in the *other* queue is held until the write has ended. Calls are numbered as they join a queue,
-//! and a call is held only for lower numbers, so the two queues cannot wait for each other.
+//! call on its slot in *another* queue is held until the write has ended. Calls are numbered as they join a queue,
+//! and a call is held only for lower numbers, so the queues cannot wait for each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -32,19 +32,30 @@ impl Router {
         self.queues[queue].order.dropped.insert((write.slot, write.number));
     }
 
-    /// Numbers a new call, and makes it follow the dropped writes to its slot that are in the shard's other queue.
+    /// Chooses a new call's queue, and makes it follow the dropped writes to its slot that are in the shard's other queues.
     pub(super) fn put_in_order(&mut self, call: &mut Call, now: Instant) {
-        let (other, slot) = (QueueId::of(call).other(), call.request.slot);
+        self.durable_keys.choose_queue(call, self.calls_numbered + 1, &self.queues);
+        let (id, slot) = (QueueId::of(call), call.request.slot);
         // A durable read follows earlier durable writes, and one of those may have been made plain.
-        let is_durable_read = call.request.access == Access::Read && call.request.kind == CallKind::Waiting;
-        if (call.writes() || is_durable_read) && last_on(&self.queues[other].order.dropped, slot).is_some() {
-            if other.kind() == CallKind::Waiting {
+        let is_durable_read = call.request.access == Access::Read && id.kind() == CallKind::Waiting;
+        let follows_dropped = call.writes() || is_durable_read;
+        for other in id.followed().filter(|_| follows_dropped) {
+            if last_on(&self.queues[other].order.dropped, slot).is_none() {
+                continue;
+            }
+            // A write that is made plain would no longer be held for a withheld one.
+            if id.kind() == CallKind::Immediate && !self.queues[id.with(CallKind::Withheld)].order.binds(slot, u64::MAX)
+            {
                 self.make_plain(other, slot, now);
             }
             let order = &mut self.queues[other].order;
-            call.held_for = last_on(&order.dropped, slot).inspect(|&last| order.pin(slot, last));
+            call.held_for = call.held_for.max(last_on(&order.dropped, slot).inspect(|&last| order.pin(slot, last)));
         }
         call.number = self.next_number();
+        // Most withheld calls follow nothing that is still under way.
+        if call.held_for.is_some_and(|last| has_ended_all_before(&self.queues, id, slot, last)) {
+            call.held_for = None;
+        }
     }
 
     fn next_number(&mut self) -> u64 {
@@ -69,7 +80,7 @@ impl Router {
             write.id = None;
             // Whatever the write was held for is now ahead of it.
             (write.number, write.held_for) = (self.next_number(), held_for);
-            let queue = &mut self.queues[from.other()];
+            let queue = &mut self.queues[from.with(CallKind::Immediate)];
             queue.order.dropped.insert((slot, write.number));
             queue.join(write, usize::MAX);
         }
@@ -77,36 +88,59 @@ impl Router {
     }
 
     /// Lets the call at the head of a queue go, if it is held for calls that have all ended.
-    #[expect(clippy::ptr_arg, reason = "a `QueueId` indexes only a `Vec`")]
     pub(super) fn release(queues: &mut Vec<ShardQueue>, id: QueueId) {
         if let Some((slot, last)) = queues[id].held_head()
-            && queues[id.other()].order.has_ended_all_through(slot, last)
+            && has_ended_all_before(queues, id, slot, last)
         {
             queues[id].release_head();
         }
     }
 }
 
-/// The calls of one queue that those of the other may have to follow, by slot and number. None of them has ended.
+/// Whether a call on `slot` in queue `id`, which is held for the calls up to `last`, may go.
+#[expect(clippy::ptr_arg, reason = "a `QueueId` indexes only a `Vec`")]
+fn has_ended_all_before(queues: &Vec<ShardQueue>, id: QueueId, slot: u16, last: u64) -> bool {
+    id.followed().all(|other| queues[other].order.has_ended_all_through(slot, last))
+        && (id.kind() != CallKind::Withheld || queues[id.with(CallKind::Immediate)].oldest_number() > last)
+}
+
+/// The calls of one queue that those of the others may have to follow, by slot and number. None of them has ended.
 #[derive(Default)]
 pub(super) struct Order {
     pub(super) dropped: BTreeSet<(u16, u64)>,
-    /// The durable reads and writes.
+    /// The reads and writes, unless they are immediate.
     waiting: BTreeSet<(u16, u64)>,
-    /// For each slot, the last call that one of the other queue was held for. No call up to it may move behind that one.
+    /// Those that [bind their slot](Call::binds_slot).
+    binding: BTreeSet<(u16, u64)>,
+    /// The number of the last script, which may have ended.
+    pub(super) last_script: u64,
+    /// For each slot, the last call that one of another queue was held for. No call up to it may move behind that one.
     pub(super) pinned: BTreeMap<u16, u64>,
 }
 
 impl Order {
     pub(super) fn add(&mut self, call: &Call) {
-        if call.request.kind == CallKind::Waiting && call.request.access != Access::Shard {
-            self.waiting.insert((call.request.slot, call.number));
+        let place = (call.request.slot, call.number);
+        if call.request.kind != CallKind::Immediate && call.request.access != Access::Shard {
+            self.waiting.insert(place);
         }
+        self.binding.extend(call.binds_slot.then_some(place));
+        if call.request.covers_slot {
+            self.last_script = self.last_script.max(call.number);
+        }
+    }
+
+    /// Whether a call on `slot` binds it, or has a number up to `through`.
+    pub(super) fn binds(&self, slot: u16, through: u64) -> bool {
+        last_on(&self.binding, slot).is_some() || self.waiting.range((slot, 0)..=(slot, through)).next().is_some()
     }
 
     pub(super) fn remove(&mut self, call: &Call) {
         let place = (call.request.slot, call.number);
         self.dropped.remove(&place);
+        if call.binds_slot {
+            self.binding.remove(&place);
+        }
         if self.waiting.remove(&place) && last_on(&self.waiting, place.0).is_none() {
             self.pinned.remove(&place.0);
         }

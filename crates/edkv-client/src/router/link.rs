@@ -2,6 +2,7 @@
 //!
 //! The client has one link to each node for immediate calls, which the node answers or refuses at once. Waiting calls
 //! use a pool of links, each serving one shard at a time, so a shard that cannot commit delays no other shard's syncs.
+//! The calls on [durable keys](super::durable_keys) have one more link to each node.
 //!
 //! An immediate link sends each call at once, unless the link is slow. A slow network may be limited in packets, and
 //! one packet for each call would slow it further. So a slow link *batches* calls: for as long as the calls would wait
@@ -25,7 +26,7 @@ use super::queue::QueueId;
 use super::revocations::Revocations;
 use crate::Options;
 use crate::call::{Call, CallKind, Shape};
-use crate::connection::Ticket;
+use crate::connection::{ASK_FOR_PATTERNS, Ticket};
 
 /// A client's most waiting links to one node. If more of the node's shards wait at once, the shards share links.
 pub(crate) const MAX_WAITING_LINKS: usize = 64;
@@ -72,6 +73,8 @@ pub(super) enum Awaited {
         passes_at: Instant,
     },
     Ids,
+    /// The patterns of the durable keys.
+    Patterns,
     Nodes,
     /// `ED.SHARDS` for these shards, or for every shard if the list is empty.
     Shards(Vec<u32>),
@@ -90,6 +93,8 @@ pub(super) struct Link {
     pub(super) cluster_id: Option<u64>,
     pub(super) ticket: Option<Ticket>,
     pub(super) deadline: Option<Deadline>,
+    /// Whether the node is new enough to tell the patterns of the durable keys.
+    pub(super) tells_patterns: bool,
     /// One check is enough for all the calls that are sent together.
     deadline_checked_at: Option<Instant>,
     /// The number of the last revocation that the link has sent.
@@ -158,8 +163,9 @@ impl Link {
 
     /// Whether to hold the due calls back, to batch them. The next reply, call or fast retry checks again.
     pub(super) fn should_batch(&mut self, pace: &mut Pace, now: Instant) -> bool {
-        self.batching = self.kind == CallKind::Immediate
-            && ((!self.due.is_empty() && pace.should_hold(&mut self.spacing, now)) || self.is_crowded(now));
+        self.batching =
+            (self.kind != CallKind::Waiting && !self.due.is_empty() && pace.should_hold(&mut self.spacing, now))
+                || (self.kind == CallKind::Immediate && self.is_crowded(now));
         self.batching
     }
 
@@ -192,6 +198,11 @@ impl Link {
         }
     }
 
+    /// Asks for the patterns of the durable keys, with the next requests.
+    pub(super) fn ask_patterns(&mut self) {
+        self.questions.push(Awaited::Patterns);
+    }
+
     fn pending(&self) -> impl Iterator<Item = &Awaited> {
         self.questions.iter().chain(self.awaited.iter().map(|(awaited, _)| awaited))
     }
@@ -212,6 +223,7 @@ impl Link {
             let words: Vec<String> = match &question {
                 Awaited::Shards(shards) => once("ED.SHARDS".into()).chain(shards.iter().map(u32::to_string)).collect(),
                 Awaited::Ids => vec!["ED.IDS".into()],
+                Awaited::Patterns => ASK_FOR_PATTERNS.iter().map(|&word| word.into()).collect(),
                 _ => vec!["ED.NODES".into()],
             };
             encode_request(outbox, &words);
@@ -391,7 +403,7 @@ impl Links {
         let of_node = of_node.map(|id| (id, &self.links[id.place].1));
         let mut of_kind = of_node.filter(|(_, link)| link.kind == kind);
         let existing = match kind {
-            CallKind::Immediate => of_kind.next(),
+            CallKind::Immediate | CallKind::Withheld => of_kind.next(),
             CallKind::Waiting => of_kind.clone().find(|(_, link)| link.is_free()).or_else(|| {
                 let full = of_kind.clone().count() >= self.max_waiting;
                 // The link that received a reply most recently is the least likely to be stuck.
@@ -420,6 +432,7 @@ impl Links {
             greeted: false,
             cluster_id: None,
             deadline: None,
+            tells_patterns: false,
             deadline_checked_at: None,
             ticket: None,
             last_revocation: 0,

@@ -14,6 +14,9 @@ mod deadline;
 #[cfg(test)]
 mod deadline_tests;
 mod dropped;
+mod durable_keys;
+#[cfg(test)]
+mod durable_keys_tests;
 mod growth;
 mod link;
 mod map;
@@ -38,6 +41,7 @@ use self::backoff::Backoff;
 pub(crate) use self::cluster::Cluster;
 pub(crate) use self::deadline::Deadline;
 pub(crate) use self::dropped::WriteId;
+use self::durable_keys::DurableKeys;
 use self::growth::Growth;
 use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::link::{Dial, MAX_WAITING_LINKS};
@@ -66,6 +70,7 @@ pub(crate) struct Router {
     links: Links,
     revocations: Revocations,
     ids: Ids,
+    durable_keys: DurableKeys,
     /// Wakes the driver.
     wakeup: Arc<Notify>,
     /// When the driver must tick. Set by every call, and cleared by a tick that finds no calls.
@@ -109,6 +114,7 @@ impl Router {
             links: Links::new(options.clone(), max_waiting_links, wakeup.clone()),
             revocations: Revocations::default(),
             ids: Ids::new(&options),
+            durable_keys: DurableKeys::default(),
             active: ActiveShards::default(),
             calls_numbered: 0,
             growth: Growth::new(map.cluster.id()),
@@ -134,9 +140,9 @@ impl Router {
         &self.map
     }
 
-    /// Whether any immediate call on the shard of `slot` has yet to end.
-    pub(crate) fn is_busy_at(&self, slot: u16) -> bool {
-        !self.queues[QueueId::new(self.map.slots.shard_of(slot), CallKind::Immediate)].is_empty()
+    /// Whether any call of this `kind` on the shard of `slot` has yet to end.
+    pub(crate) fn is_busy_at(&self, slot: u16, kind: CallKind) -> bool {
+        !self.queues[QueueId::new(self.map.slots.shard_of(slot), kind)].is_empty()
     }
 
     pub(crate) fn wakeup(&self) -> Arc<Notify> {
@@ -188,7 +194,7 @@ impl Router {
 
     /// Starts a call. Returns its id if it is a write that has joined a queue.
     pub(crate) fn submit(&mut self, mut call: Call, now: Instant) -> Option<WriteId> {
-        let (id, shard) = (QueueId::of(&call), call.shard);
+        let shard = call.shard;
         if call.request.bytes.len() > MAX_REQUEST_BYTES {
             // The node would close the connection, which would make the outcome of the connection's other writes
             // unknown.
@@ -200,7 +206,7 @@ impl Router {
             return None;
         }
         self.put_in_order(&mut call, now);
-        let write = WriteId::of(&call);
+        let (id, write) = (QueueId::of(&call), WriteId::of(&call));
         self.active.add(shard);
         self.links.note_call(now);
         self.tick_for_call(call.deadline, now);
@@ -242,9 +248,11 @@ impl Router {
     pub(crate) fn identify(&mut self, id: LinkId, greeting: Greeting) -> Result<(), String> {
         if let Some(link) = self.links.get_mut(id) {
             (link.ticket, link.deadline) = (greeting.ticket, greeting.deadline);
+            link.tells_patterns = greeting.patterns.is_some();
         }
         self.check_ids(id, &greeting.cluster_ids)?;
         self.ids.are_kept |= greeting.keeps_ids;
+        greeting.patterns.inspect(|patterns| self.durable_keys.learn(patterns, self.calls_numbered));
         Ok(())
     }
 
@@ -293,6 +301,9 @@ impl Router {
         let is_current = link.cluster_id == self.map.cluster.id();
         if !is_current {
             link.ask_ids();
+        }
+        if link.tells_patterns && !link.due.is_empty() && self.durable_keys.take_turn_to_ask(now) {
+            link.ask_patterns();
         }
         link.send_questions(outbox, now);
         while is_current
@@ -385,8 +396,10 @@ impl Router {
                     self.close(id, "another node answers at this address", now);
                 }
                 self.dispatch(queue, now);
-                if self.queues[queue.other()].held_head().is_some() {
-                    self.dispatch(queue.other(), now);
+                for other in QueueId::of_shard(queue.shard()).filter(|&other| other != queue) {
+                    if self.queues[other].held_head().is_some() {
+                        self.dispatch(other, now);
+                    }
                 }
                 if self.queues[queue].wants_fast_retry() && !self.weight.is_light() {
                     self.backing_off.push(queue);
@@ -401,6 +414,9 @@ impl Router {
             (Awaited::Deadline { asked, .. }, reply) => {
                 link.hear_time(reply.ok().and_then(|it| it.reply.as_int()), asked, now)
             }
+            (Awaited::Patterns, Ok(it)) => {
+                it.reply.as_str().inspect(|patterns| self.durable_keys.learn(patterns, self.calls_numbered));
+            }
             (Awaited::Nodes, Ok(it)) => self.map.learn_nodes(rows(&it.reply, NodeInfo::parse).unwrap_or_default()),
             (Awaited::Shards(_), Ok(it)) => {
                 let (rows, listed_in) = (rows(&it.reply, ShardInfo::parse).unwrap_or_default(), link.cluster_id);
@@ -409,7 +425,8 @@ impl Router {
             (Awaited::Revocation(number), Ok(_)) => {
                 link.ticket.iter().for_each(|own| self.revocations.confirm(&own.issuer, number))
             }
-            (Awaited::Nodes | Awaited::Shards(_) | Awaited::Revocation(_), Err(_)) | (Awaited::Resumption, _) => {}
+            (Awaited::Patterns | Awaited::Nodes | Awaited::Shards(_) | Awaited::Revocation(_), Err(_))
+            | (Awaited::Resumption, _) => {}
         }
         Ok(())
     }
@@ -528,4 +545,4 @@ fn follows_writes(call: &Call, error: &ErrorReply) -> bool {
 }
 
 /// The kinds of call, in the order of a shard's queues.
-const CALL_KINDS: [CallKind; 2] = [CallKind::Immediate, CallKind::Waiting];
+const CALL_KINDS: [CallKind; 3] = [CallKind::Immediate, CallKind::Waiting, CallKind::Withheld];

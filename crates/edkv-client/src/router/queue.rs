@@ -63,9 +63,19 @@ impl QueueId {
         Self::all(1).map(move |Self(kind)| Self(shard as usize * CALL_KINDS.len() + kind))
     }
 
-    /// The same shard's queue for the other kind of call.
-    pub(super) fn other(self) -> Self {
-        Self(self.0 ^ 1)
+    /// The same shard's queue for this `kind` of call.
+    pub(super) fn with(self, kind: CallKind) -> Self {
+        Self::new(self.shard(), kind)
+    }
+
+    /// The same shard's queues whose calls this one's may be [held for](Call::held_for).
+    pub(super) fn followed(self) -> impl Iterator<Item = Self> {
+        let kinds: &[_] = match self.kind() {
+            CallKind::Immediate => &[CallKind::Waiting],
+            CallKind::Waiting => &[CallKind::Immediate, CallKind::Withheld],
+            CallKind::Withheld => &[CallKind::Immediate, CallKind::Waiting],
+        };
+        kinds.iter().map(move |&kind| self.with(kind))
     }
 
     pub(super) fn shard(self) -> u32 {
@@ -105,8 +115,8 @@ pub(super) struct ShardQueue {
     /// Whether a node has refused a call since the last write was sent. If so, `ED.RESUME` precedes the next
     /// write.
     pub(super) must_resume: bool,
-    /// How many calls await a reply. All of them were sent on `link`.
-    in_flight: usize,
+    /// The numbers of the calls that await a reply, oldest first. All of them were sent on `link`.
+    in_flight: VecDeque<u64>,
     max_in_flight: usize,
     /// Whether the unsent calls are a light client's backlog from a stall. The link's calls for other shards must not wait
     /// behind all of those. Never set for long on a distant link, where round trips are dear.
@@ -146,7 +156,7 @@ impl ShardQueue {
             requeued: Vec::new(),
             given_up: Vec::new(),
             must_resume: false,
-            in_flight: 0,
+            in_flight: VecDeque::new(),
             max_in_flight: MAX_IN_FLIGHT,
             awaits_growth: false,
             drain_arrears: 0,
@@ -246,12 +256,19 @@ impl ShardQueue {
     }
 
     pub(super) fn in_flight(&self) -> usize {
-        self.in_flight
+        self.in_flight.len()
+    }
+
+    /// The number of the oldest call that later ones must follow, or `u64::MAX`. None follows a write that was given up.
+    pub(super) fn oldest_number(&self) -> u64 {
+        let number = |call: &Call| call.number;
+        let oldest = self.requeued.first().map(number).or(self.in_flight.front().copied());
+        oldest.or(self.unsent.front().map(number)).unwrap_or(u64::MAX)
     }
 
     /// The link that the queue is using now, if any.
     pub(super) fn link(&self) -> Option<LinkId> {
-        self.link.filter(|_| self.due || self.in_flight > 0)
+        self.link.filter(|_| self.due || self.in_flight() > 0)
     }
 
     pub(super) fn can_send(&self) -> bool {
@@ -259,8 +276,8 @@ impl ShardQueue {
             && self.requeued.is_empty()
             && !self.backing_off
             && !self.awaits_growth
-            && self.in_flight < self.max_in_flight
-            && (!self.is_draining || self.in_flight < DRAINING_IN_FLIGHT + self.drain_arrears)
+            && self.in_flight() < self.max_in_flight
+            && (!self.is_draining || self.in_flight() < DRAINING_IN_FLIGHT + self.drain_arrears)
     }
 
     pub(super) fn join(&mut self, call: Call, max_bytes: usize) {
@@ -275,7 +292,7 @@ impl ShardQueue {
         self.last_deadline = self.last_deadline.max(Some(call.deadline));
         self.order.add(&call);
         self.joined += 1;
-        if self.is_draining && self.in_flight >= DRAINING_IN_FLIGHT {
+        if self.is_draining && self.in_flight() >= DRAINING_IN_FLIGHT {
             self.drain_arrears += DRAINED_PER_NEW_CALL;
         }
         self.unsent.push_back(call);
@@ -303,7 +320,7 @@ impl ShardQueue {
 
     pub(super) fn next_to_send(&mut self) -> Option<Call> {
         let call = self.can_send().then(|| self.unsent.pop_front())??;
-        self.in_flight += 1;
+        self.in_flight.push_back(call.number);
         self.drain_arrears = self.drain_arrears.saturating_sub(1);
         Some(call)
     }
@@ -404,13 +421,14 @@ impl ShardQueue {
     }
 
     fn fail_unsent(&mut self, call: Call, cause: Option<&Cause>) {
-        let otherwise = if call.held_for.is_some() { Cause::BehindDroppedWrite } else { Cause::NoLeader };
+        let is_behind_dropped_write = call.held_for.is_some() && call.request.kind != CallKind::Withheld;
+        let otherwise = if is_behind_dropped_write { Cause::BehindDroppedWrite } else { Cause::NoLeader };
         self.fail(call, cause.or(self.last_refusal.as_ref()).cloned().unwrap_or(otherwise));
     }
 
     fn after_reply(&mut self) {
-        self.in_flight -= 1;
-        if self.in_flight > 0 {
+        self.in_flight.pop_front();
+        if self.in_flight() > 0 {
             return;
         }
         let joined = std::mem::take(&mut self.joined);
@@ -420,6 +438,7 @@ impl ShardQueue {
                 self.unsent.clear();
                 self.is_draining = false;
                 self.unsent.shrink_to(SPARE_CALLS);
+                self.in_flight.shrink_to(SPARE_CALLS);
             }
             return;
         }
@@ -438,7 +457,7 @@ impl ShardQueue {
 
     /// How many calls of this queue's average size fill `bytes`. The queue must have a call.
     fn calls_that_fill(&self, bytes: usize) -> usize {
-        bytes.saturating_mul(self.unsent.len() + self.in_flight) / self.memory_bytes
+        bytes.saturating_mul(self.unsent.len() + self.in_flight()) / self.memory_bytes
     }
 
     /// Fails a call that was not applied. A question fails as its write would have without an id.

@@ -121,6 +121,10 @@ impl Node for Context {
         self.host.cluster.placement().cluster_version
     }
 
+    fn durable_keys(&self) -> String {
+        self.host.cluster.settings().durable_keys.as_str().to_owned()
+    }
+
     #[inline(always)]
     fn lock(&self, shard: u32) -> Option<LockedShard<'_>> {
         self.host.replicas.lock_for_command(shard)

@@ -10,7 +10,7 @@ const TOO_OLD: &str = "this edkv client is older than 0.1.0, and could report a 
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let rows = [
-        Command::new("ed.client", 2, Flags::NO_MULTI, note_version),
+        Command::new("ed.client", -2, Flags::NO_MULTI, note_version),
         Command::new("ed.families", 1, Flags::NO_MULTI, note_first_release),
     ];
     rows.map(|row| row.family("connection")).into()
@@ -67,14 +67,23 @@ pub(crate) fn check<N: Node>(call: &mut Call<N>, command: &Command<N>) -> Result
     Ok(())
 }
 
-/// `ED.CLIENT version`. The reply is the cluster version, which says whether writes may have ids.
+/// `ED.CLIENT version [PATTERNS]`. The reply is the cluster version, which says whether writes may have ids, or else the
+/// patterns of the durable keys.
 fn note_version<N: Node>(call: &mut Call<N>, args: Args) -> Result {
+    let wants_patterns = match args[2..] {
+        [] => false,
+        [word] if word.eq_ignore_ascii_case(b"PATTERNS") => true,
+        _ => return Err(bad_input("syntax error")),
+    };
     call.routing.generation = Generation::of(args[1]).ok_or_else(|| bad_input("give a version such as 0.2.0"))?;
     if call.routing.generation == Generation::Outdated {
         return Err(bad_input(TOO_OLD));
     }
-    let version = call.node.cluster_version();
-    call.out().int(version.0.into());
+    let node = call.node;
+    match wants_patterns {
+        true => call.out().bulk(node.durable_keys()),
+        false => call.out().int(node.cluster_version().0.into()),
+    }
     Ok(())
 }
 

@@ -289,6 +289,10 @@ impl Node for LoneNode {
         edkv_wire::Versions::of_build().newest
     }
 
+    fn durable_keys(&self) -> String {
+        String::new()
+    }
+
     /// No errand is answered.
     fn send_errand(&self, _: NodeId, _: u32, _: Errand, _: Waker) -> Arc<OnceLock<Answer>> {
         Arc::default()

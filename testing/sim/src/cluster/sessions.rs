@@ -251,6 +251,10 @@ impl edkv_session::Node for Node {
         self.placement().cluster_version
     }
 
+    fn durable_keys(&self) -> String {
+        self.placement().settings.durable_keys.as_str().to_owned()
+    }
+
     /// A session that takes a second lock panics here, where a real one might deadlock.
     fn lock(&self, shard: u32) -> Option<RefMut<'_, Shard>> {
         RefMut::filter_map(self.shards.borrow_mut(), |shards| shards.get_mut(&shard)).ok()

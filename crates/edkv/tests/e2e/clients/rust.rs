@@ -15,6 +15,7 @@ use edkv_client::{
 use edkv_lab::{Cluster, PATIENCE};
 use tokio::task::JoinSet;
 
+use crate::commands::durable_keys::{patient, start_with_rule};
 use crate::support::{ROOT, address, led_by_a0, ready_to_lose, small, start, wait_until};
 use crate::tools::init::edkv;
 
@@ -309,5 +310,27 @@ async fn billing_charges_exactly_the_trips_that_survive_a_crash() -> Result<()> 
     }
     assert!(erased >= 5, "only {erased} trips were erased");
     assert_eq!((charged, erased), (stored, TRIPS - stored));
+    Ok(())
+}
+
+#[tokio::test]
+async fn plain_puts_are_answered_while_a_durable_key_waits_for_its_majority() -> Result<()> {
+    let cluster = start_with_rule(patient())?;
+    let client = connect(&cluster).await?;
+    client.put("driver:17", "utrecht").await?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+
+    let trips = [client.put("trip:{17}", "begun"), client.put("trip:{17}", "done")].map(tokio::spawn);
+    let fare = tokio::spawn(client.get("trip:{17}"));
+    client.put("driver:{17}", "amsterdam").await?;
+    tokio::task::yield_now().await;
+    assert!(trips.iter().all(|it| !it.is_finished()) && !fare.is_finished(), "the put has waited for the trips");
+
+    cluster.heal();
+    for trip in trips {
+        // The node waits for its majority for only 2 s.
+        assert!(matches!(trip.await?, Ok(_) | Err(Error::Unknown { .. })));
+    }
+    assert_eq!(fare.await??.value.as_deref(), Some(&b"done"[..]));
     Ok(())
 }
