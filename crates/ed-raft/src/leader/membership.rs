@@ -97,8 +97,13 @@ impl Leader {
         }
         let next = change.applied_to(membership).filter(|_| change != Change::Demote(core.id));
         let next = next.ok_or(ChangeError::Inapplicable)?;
+        let is_gone = |it: &Progress| it.is_gone_for(core.config.grace_period(), now, self.elected_at, &core.config);
+        let is_vote_unused =
+            matches!(change, Change::Share(_, voter) if self.followers.get(&voter).is_some_and(is_gone));
+        let is_ready =
+            |it: &Member| self.is_fit(core, now, it) || (is_vote_unused && self.may_take_unused_vote(core, now, it));
         if let Change::Promote(id) | Change::Share(id, _) = change
-            && membership.member(id).is_some_and(|member| !member.has_vote() && !self.is_fit(core, now, member))
+            && membership.member(id).is_some_and(|member| !member.has_vote() && !is_ready(member))
         {
             return Err(ChangeError::NotReady);
         }
@@ -139,10 +144,19 @@ impl Leader {
         let Some(progress) = self.followers.get(&member.id) else {
             return member.is_verified_by(core.disk_state()) && !core.retiring;
         };
-        let is_verified = progress.disk_state.is_some_and(|disk_state| member.is_verified_by(disk_state));
-        is_verified
-            && progress.is_close(core)
-            && core.log.position(progress.flushed).is_some_and(|entry| entry.term == core.term())
+        progress.is_caught_up(core, now) && self.is_sound(core, now, member, progress)
+    }
+
+    /// Whether `member` is current, or only lags. A voter that lags is better than none, since it catches up as soon as commits
+    /// wait for it. So a load that the member cannot keep up with does not leave the group a voter short.
+    fn may_take_unused_vote(&self, core: &RaftCore, now: Time, member: &Member) -> bool {
+        let only_lags = |it: &Progress| it.is_trailing(core, now) && self.is_sound(core, now, member, it);
+        self.is_current(core, now, member) || self.followers.get(&member.id).is_some_and(only_lags)
+    }
+
+    /// Whether a follower is verified, responsive, storing and able to vote.
+    fn is_sound(&self, core: &RaftCore, now: Time, member: &Member, progress: &Progress) -> bool {
+        progress.disk_state.is_some_and(|disk_state| member.is_verified_by(disk_state))
             && !progress.storing.has_stopped(&core.config)
             && self.is_responsive(core, now, progress)
             && matches!(progress.phase, Phase::Running | Phase::Probation)
@@ -159,6 +173,12 @@ impl Leader {
         progress.is_connected(core, now)
             && progress.heard().is_some_and(|round| now - round.sent < half_lease + (now - quorum).min(half_lease))
             && (keeps_up || progress.flushed == core.log.last().index)
+    }
+
+    /// Whether follower `id` has answered within a lease, and has not stopped storing.
+    pub(crate) fn is_working(&self, core: &RaftCore, now: Time, id: NodeId) -> bool {
+        let config = &core.config;
+        self.followers.get(&id).is_some_and(|it| !it.is_gone_for(config.lease, now, self.elected_at, config))
     }
 
     pub(super) fn has_fit_majority(&self, core: &RaftCore, now: Time, membership: &Membership) -> bool {
@@ -191,8 +211,7 @@ impl Leader {
     pub(crate) fn prepare_reboot(&mut self, core: &mut RaftCore, now: Time, id: NodeId) -> bool {
         self.wake(core, now);
         let (membership, elected_at) = (core.log.membership(), self.elected_at);
-        let is_gone_for =
-            |span, it: &Progress| it.silence(now, elected_at) >= span || it.storing.has_stopped(&core.config);
+        let is_gone_for = |span, it: &Progress| it.is_gone_for(span, now, elected_at, &core.config);
         // A new leader counts a silence from its election, so a short one shows nothing.
         let has_answered = |it: &Progress| it.heard().is_some() && !is_gone_for(core.config.lease, it);
         let is_present = |it: &Member| self.followers.get(&it.id).is_none_or(has_answered);
@@ -221,7 +240,8 @@ impl Leader {
         let membership = core.log.membership();
         let stepped = |it: &Member| {
             let is_absent = self.followers.get(&it.id).is_some_and(|progress| is_absent(it.id, progress));
-            let standing = write_off::next_standing(it.standing, is_absent, || self.is_current(core, now, it))?;
+            let standing =
+                write_off::next_standing(it.standing, is_absent, || self.may_take_unused_vote(core, now, it))?;
             Some(membership.with(Member { standing, ..*it }))
         };
         membership.voters().filter_map(stepped).find(|next| self.has_fit_majority(core, now, next))
