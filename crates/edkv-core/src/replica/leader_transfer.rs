@@ -86,6 +86,11 @@ impl LeaderTransfer {
         self.home == Some(id)
     }
 
+    /// Whether this replica has just begun a handover to `id`.
+    pub(super) fn is_successor(&self, now: Time, replica: &Replica, id: NodeId) -> bool {
+        self.successor == Some(id) && !self.may_try_handover(now, replica)
+    }
+
     /// The handover to the home node that is under way, to tell the other members.
     pub(super) fn homecoming(&self) -> Option<Notice> {
         self.homecoming.under_way(self.home?)

@@ -254,7 +254,16 @@ impl Shard {
         let can_keep_up = self.replica.membership().is_voter(state.id) && gate.short_disk_of(state.id).is_none();
         let is_home = self.leader_transfer.is_home(state.id);
         let disk_wait = self.reports.loads(state.id)[1].slow_flushes();
-        Recipient { state, room: gate.limit_in_flight(&state), can_keep_up, is_home, disk_wait, snapshot_bytes: None }
+        let is_successor = self.leader_transfer.is_successor(now.time, &self.replica, state.id);
+        Recipient {
+            state,
+            room: gate.limit_in_flight(&state),
+            can_keep_up,
+            is_home,
+            is_successor,
+            disk_wait,
+            snapshot_bytes: None,
+        }
     }
 
     /// See [`Recipient::paced_share`].

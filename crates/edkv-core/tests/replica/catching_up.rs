@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ed_raft::NodeId;
 use edkv_core::flow::Flow;
 use edkv_core::flow::tuning::{MAX_CATCHING_UP, STEP_BYTES};
 
@@ -20,19 +21,32 @@ impl Group {
         self.cut_off.clear();
     }
 
-    /// A group whose leader's thread has given all its permits for node 2 to the other groups, where that node's disk hangs.
-    fn behind_others() -> (Self, Vec<Self>) {
+    fn set_home(&mut self, home: u32) {
+        self.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(home)));
+    }
+
+    /// A group whose leader's thread has given all its permits for node 2 to other groups, where that node's disk hangs, and
+    /// which have this `home`.
+    fn beside_others(home: u32) -> (Self, Vec<Self>) {
         let mut flow = Flow::default();
-        let mut behind = |flush| {
+        let behind = |_| {
             let mut group = Self::new();
             group.miss(400);
-            group.slow_disks.insert(2, flush);
+            group.set_home(home);
+            group.slow_disks.insert(2, Duration::from_secs(3600));
             group.wait_within(&mut flow);
             group
         };
-        let others = Vec::from_iter((0..MAX_CATCHING_UP).map(|_| behind(Duration::from_secs(3600))));
-        let mut group = behind(Duration::ZERO);
+        let (others, mut group) = (Vec::from_iter((0..MAX_CATCHING_UP).map(behind)), Self::new());
         group.flows[0] = flow;
+        (group, others)
+    }
+
+    /// The same, where node 2 is behind in this group too, and is the home of none.
+    fn behind_others() -> (Self, Vec<Self>) {
+        let (mut group, others) = Self::beside_others(0);
+        group.miss(400);
+        group.wait();
         assert_eq!(group.shards[2].store().len(), 0, "the shard has no permit");
         (group, others)
     }
@@ -92,5 +106,22 @@ fn no_poll_sends_more_than_a_step_of_entries_or_of_a_snapshot() {
         }
         assert_eq!((group.shards[2].store().len(), has_transferred), (puts as usize, is_snapshot));
         assert!((STEP_BYTES / 2..STEP_BYTES * 9 / 8).contains(&most), "{most} bytes");
+    }
+}
+
+/// Entries can pass each other when a shard changes threads, and the follower then rejects some.
+#[test]
+fn a_successor_that_misses_the_last_entries_waits_for_no_permit() {
+    for missed in 0..8 {
+        let (mut group, _others) = Group::beside_others(2);
+        group.set_home(2);
+        let is_paused = |&millis: &u32| {
+            let is_refused = (0..3).all(|node| group.set(node, b"key", &[0; 8000]).is_err());
+            group.cut_off = (millis == missed).then_some(2).into_iter().collect();
+            group.tick();
+            is_refused
+        };
+        let pause = (0..1000).filter(is_paused).count();
+        assert!(pause < 100, "the shard paused for {pause} ms");
     }
 }

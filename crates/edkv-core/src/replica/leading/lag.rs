@@ -12,7 +12,7 @@ use crate::flow::{Flow, Load, Need, Place, Request, Traffic};
 /// What a follower may be sent in this round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Pace {
-    /// All that its limit allows. It is current or nearly so, or commits wait for it.
+    /// All that its limit allows. It is current or nearly so, or commits or a handover wait for it.
     #[default]
     Free,
     /// A step, once that is due.
@@ -68,7 +68,7 @@ impl Lag {
         let is_over = |it: &mut Place| it.permitted_at().is_some_and(|at| now - at > lease * LEASES_OF_A_PERMIT);
         self.place.take_if(|it| is_over(it) && flow.has_queue_for(follower.id));
         let is_close = traffic == Traffic::Live || follower.unsent_bytes.is_some_and(|it| it <= PACKET_BYTES);
-        self.pace = if is_close || is_needed {
+        self.pace = if is_close || is_needed || recipient.is_successor {
             self.place.take_if(|it| it.permitted_at().is_none() || follower.flushed >= self.stepped_to);
             Pace::Free
         } else if follower.unsent_bytes.is_none() || silence(now, follower) > 2 * lease {
