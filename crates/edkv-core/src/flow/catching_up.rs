@@ -15,7 +15,9 @@ use std::time::Duration;
 use ed_raft::{NodeId, Time};
 use litemap::LiteMap;
 
-use super::tuning::{HEAD_START, LONGEST_STEP_PAUSE, MAX_CATCHING_UP, MAX_TRANSFERS, STEP_BYTES, STEP_PAUSE};
+use super::tuning::{
+    HEAD_START, LONGEST_STEP_PAUSE, MAX_CATCHING_UP, MAX_TRANSFERS, STEP_BYTES, STEP_PAUSE, WAITING_FOR_A_HANDOVER,
+};
 
 /// What a follower needs. Each has its own permits, since a snapshot cannot be interrupted, and a move's may have a rate limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +25,8 @@ pub(crate) enum Need {
     Entries,
     VotersSnapshot,
     LearnersSnapshot,
+    /// The follower is the shard's home, and has caught up.
+    Lead,
 }
 
 /// What a shard asks a permit for.
@@ -75,8 +79,13 @@ pub(crate) struct CatchingUp {
 }
 
 impl Need {
-    fn permits(self) -> usize {
-        if self == Self::Entries { MAX_CATCHING_UP } else { MAX_TRANSFERS }
+    /// The permits of a queue in which so many shards are `waiting`.
+    fn permits(self, waiting: usize) -> usize {
+        match self {
+            Self::Entries => MAX_CATCHING_UP,
+            Self::VotersSnapshot | Self::LearnersSnapshot => MAX_TRANSFERS,
+            Self::Lead => 1 + waiting / WAITING_FOR_A_HANDOVER,
+        }
     }
 }
 
@@ -101,9 +110,9 @@ impl Queue {
     }
 
     /// Gives the free permits to the first in line.
-    fn advance(&mut self, permits: usize, mut call: impl FnMut(u32)) {
+    fn advance(&mut self, need: Need, mut call: impl FnMut(u32)) {
         self.permitted.retain(|claim| claim.strong_count() > 0);
-        while self.permitted.len() < permits
+        while self.permitted.len() < need.permits(self.waiting.len())
             && let Some((_, next)) = self.waiting.pop_first()
         {
             if let Some(claim) = next.upgrade() {
@@ -125,7 +134,7 @@ impl CatchingUp {
         };
         let since = place.take_if(is_stale).map_or(now, |it| it.since);
         let place = place.get_or_insert_with(|| queue.join(since, request));
-        queue.advance(request.need.permits(), |shard| {
+        queue.advance(request.need, |shard| {
             // A host that never takes the calls must not make them pile up.
             if shard != request.shard && !self.called.contains(&shard) {
                 self.called.push(shard);
@@ -144,7 +153,7 @@ impl CatchingUp {
 
     pub(super) fn take_called(&mut self) -> Vec<u32> {
         for (&(_, need), queue) in self.queues.iter_mut().filter(|(_, queue)| !queue.waiting.is_empty()) {
-            queue.advance(need.permits(), |shard| self.called.push(shard));
+            queue.advance(need, |shard| self.called.push(shard));
         }
         std::mem::take(&mut self.called)
     }

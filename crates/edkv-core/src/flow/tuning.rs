@@ -109,6 +109,10 @@ pub const LEASES_OF_A_PERMIT: u32 = 5;
 /// Homes pass the shards that have waited for a permit for up to this much longer.
 pub const HEAD_START: Duration = Duration::from_secs(10);
 
+/// A thread hands one shard at a time to a home, and one more for every so many that wait. A dozen shards then take as many
+/// handovers' time, and a thousand only seven times as long.
+pub const WAITING_FOR_A_HANDOVER: usize = 16;
+
 /// The bytes of one step of catching up. Encoding them takes about a [`TURN`], and so does loading them.
 pub const STEP_BYTES: u64 = 64 << 10;
 

@@ -334,6 +334,17 @@ impl LeaderTransfer {
         })
     }
 
+    /// Whether the only reason to give up the lead is that the shard is away from home, and no writer waits for its return.
+    pub(super) fn can_wait(&self, gate: &Gate) -> bool {
+        let must_leave = self.stage != Stage::Running
+            || self.is_closing()
+            || self.blocks_move_since.is_some()
+            || !self.stand_ins.is_empty()
+            || self.ward.must_leave()
+            || gate.should_leave_for_room();
+        !must_leave && (gate.now >= self.drain_until || self.drain_until == Time::NEVER)
+    }
+
     /// Whether this leader is at home, or cannot hand over until there is news of the home node or a pause has ended.
     pub(super) fn keeps_the_lead(
         &self,

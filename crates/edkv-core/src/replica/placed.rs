@@ -12,6 +12,7 @@ use super::moving::Deletion;
 use super::output::LogEntry;
 use super::waiting::Waiter;
 use super::{GcAck, Life, MoveReport, Now, PeerMessage, Shard, Target, Urgency, Zones};
+use crate::flow::Flow;
 use crate::standby::intake::{Intake, Room};
 use crate::standby::tail::{ANSWER_BYTES, Outgoing, Reading};
 use crate::standby::{Ack, Answer, Ask, Round, Writer};
@@ -304,7 +305,7 @@ impl Shard {
     }
 
     /// Hands over or steps down, if this replica should no longer lead.
-    pub(super) fn transfer_leadership(&mut self, now: Now) {
+    pub(super) fn transfer_leadership(&mut self, now: Now, flow: &mut Flow) {
         self.leader_transfer.ward.review(now.time, &mut self.replica, self.cluster_version >= Version::FOURTH);
         self.leader_transfer.review_home(now.time, &mut self.replica, &self.reports);
         if self.leader_transfer.gives_up_on_a_successor(now.time, &self.replica) {
@@ -312,19 +313,29 @@ impl Shard {
         }
         let blocks_move = self.leading.is_some() && self.moving.is_blocked_by(&self.replica);
         self.leader_transfer.review_group(now.time, &self.replica, blocks_move);
+        self.leading.iter_mut().for_each(|it| it.way_home.review(now.time, self.replica.config().lease));
         if self.leader_transfer.should_give_up_the_lead(&gate!(self, now.time), self.feed.version()) {
             let must_stay = self.short_lives.as_ref().is_some_and(|it| it.keeps_the_lead(&self.clock));
             if let Some(successor) = self.leader_transfer.successor(&self.gate(now.time)).filter(|_| !must_stay) {
-                if ShortLives::has_unanswered_deadline(&self.replica) {
-                    self.replica.succession().ask_before_handover(successor);
-                }
-                self.pass_on_watches(now);
-                self.leader_transfer.hand_over(now.time, &mut self.replica, &self.reports, successor);
+                self.hand_over_in_turn(now, successor, flow);
             } else if self.leader_transfer.should_step_down(now.time, &self.replica) {
                 self.leader_transfer.step_down(now.time, &mut self.replica);
             }
         }
         self.leader_transfer.review_release(now.time, &self.replica);
+    }
+
+    fn hand_over_in_turn(&mut self, now: Now, successor: NodeId, flow: &mut Flow) {
+        if self.leader_transfer.can_wait(&self.gate(now.time))
+            && self.leading.as_mut().is_some_and(|it| !it.way_home.ask(now.time, self.number, successor, flow))
+        {
+            return;
+        }
+        if ShortLives::has_unanswered_deadline(&self.replica) {
+            self.replica.succession().ask_before_handover(successor);
+        }
+        self.pass_on_watches(now);
+        self.leader_transfer.hand_over(now.time, &mut self.replica, &self.reports, successor);
     }
 }
 

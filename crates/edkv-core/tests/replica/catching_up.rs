@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Refusal};
 use edkv_core::flow::Flow;
 use edkv_core::flow::tuning::{MAX_CATCHING_UP, STEP_BYTES};
 
@@ -124,4 +124,50 @@ fn a_successor_that_misses_the_last_entries_waits_for_no_permit() {
         let pause = (0..1000).filter(is_paused).count();
         assert!(pause < 100, "the shard paused for {pause} ms");
     }
+}
+
+/// Four groups whose leaders share a thread, and which have just been given node 1 as their home.
+struct Away(Vec<Group>, Flow);
+
+impl Away {
+    fn new() -> Self {
+        let mut groups = Vec::from_iter((0..4).map(Group::with_seed));
+        groups.iter_mut().for_each(|group| group.set_home(1));
+        Self(groups, Flow::default())
+    }
+
+    /// Lets so many milliseconds pass. Returns the most groups that were being handed over at once, and which are at home.
+    fn pass(&mut self, millis: u32) -> (usize, Vec<bool>) {
+        let Self(groups, flow) = self;
+        let paused = |_| {
+            for group in groups.iter_mut() {
+                std::mem::swap(&mut group.flows[0], flow);
+                group.tick();
+                std::mem::swap(&mut group.flows[0], flow);
+            }
+            groups.iter().filter(|group| group.shards[0].serving(group.now) == Err(Refusal::HandingOver)).count()
+        };
+        ((0..millis).map(paused).max().unwrap(), groups.iter().map(|group| group.serving() == [1]).collect())
+    }
+}
+
+#[test]
+fn shards_go_home_one_at_a_time() {
+    assert_eq!(Away::new().pass(100), (1, vec![true; 4]));
+}
+
+#[test]
+fn a_handover_that_hangs_keeps_the_other_shards_from_home_only_briefly() {
+    let mut away = Away::new();
+    away.0[0].cut_off.insert(1);
+    assert_eq!(away.pass(50).1, [false; 4]);
+    assert_eq!(away.pass(150).1, [false, true, true, true]);
+}
+
+#[test]
+fn a_node_that_stops_hands_over_all_its_shards_at_once() {
+    let mut away = Away::new();
+    away.0[0].cut_off.insert(1);
+    away.0[1..].iter_mut().for_each(|group| group.shards[0].retire());
+    assert_eq!(away.pass(50).1, [false, true, true, true]);
 }

@@ -3,6 +3,7 @@
 mod lag;
 mod recipient;
 mod sender;
+mod way_home;
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use ed_raft::{Replica, Term, Time};
 
 pub(super) use self::recipient::Recipient;
 pub(super) use self::sender::{Round, Sender};
+use self::way_home::WayHome;
 use super::Urgency;
 use super::gate::{Ledger, Throttle};
 use crate::flow::Expiry;
@@ -21,6 +23,7 @@ pub(super) struct Leading {
     pub(super) ledger: Ledger,
     pub(super) throttle: Throttle,
     pub(super) sender: Sender,
+    pub(super) way_home: WayHome,
     pub(super) expiry: Expiry,
     pub(super) last_round: Time,
     /// How long writes may wait for the turn that the last poll booked. That much of the tail's age shows no queue.
@@ -37,6 +40,7 @@ impl Leading {
             ledger: Ledger::EMPTY,
             throttle,
             sender,
+            way_home: WayHome::default(),
             expiry,
             last_round,
             wait_for_turn,
