@@ -1,21 +1,39 @@
 //! When a node that has started may take back its shards.
 //!
-//! While the node itself is what limits its catching up, a handover would queue behind the backlog, and so would its
-//! clients. But once most of its leaders have sent all they had, the node is idle, and only waits for the *stragglers*:
+//! The node first catches up only the shards whose home it is. With three zones those are a third of its bytes, and their going
+//! home takes a third of the clients and of the new entries off the survivors. The leaders of its other shards wait.
+//!
+//! While the node itself is what limits that, a handover would queue behind the backlog. But once most of those shards' leaders
+//! have sent all they had, the node is idle, and only waits for the *stragglers*:
 //! leaders that are slow or overloaded. Taking back its shards is then what relieves them. A shard that is still behind
 //! is not handed over in either case. See journal/3021-deputies-and-stragglers.md.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Time};
 
-/// One of the replicas that a node started with.
+use crate::replica::{Now, Shard};
+
+/// How long after the start a replica may count as catching up: without a known leader, and with one.
+const LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
+
+/// One of the replicas that a node started with, and whose home it is.
 #[derive(Clone, Copy, Debug)]
 pub struct Returning {
     /// The shard's leader, if the replica knows it.
     pub leader: Option<NodeId>,
     /// Whether the replica has yet to catch up.
     pub is_behind: bool,
+}
+
+impl Returning {
+    /// The state of `shard`, on a node that `began` to catch up then.
+    pub fn of(shard: &Shard, began: Time, now: Now) -> Self {
+        let leader = shard.replica().leader();
+        let limit = if leader.is_some() { LIMITS.1 } else { LIMITS.0 };
+        Self { leader, is_behind: !shard.is_ready(now) && now.time - began < limit }
+    }
 }
 
 /// Whether the leaders that have finished lead over two thirds of the node's `replicas`, or all.

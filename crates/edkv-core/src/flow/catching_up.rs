@@ -20,9 +20,12 @@ use super::tuning::{
 };
 
 /// What a follower needs. Each has its own permits, since a snapshot cannot be interrupted, and a move's may have a rate limit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Need {
+    #[default]
     Entries,
+    /// The entries of a shard whose home the follower is. Other shards' never keep those waiting.
+    HomesEntries,
     VotersSnapshot,
     LearnersSnapshot,
     /// The follower is the shard's home, and has caught up.
@@ -82,7 +85,7 @@ impl Need {
     /// The permits of a queue in which so many shards are `waiting`.
     fn permits(self, waiting: usize) -> usize {
         match self {
-            Self::Entries => MAX_CATCHING_UP,
+            Self::Entries | Self::HomesEntries => MAX_CATCHING_UP,
             Self::VotersSnapshot | Self::LearnersSnapshot => MAX_TRANSFERS,
             Self::Lead => 1 + waiting / WAITING_FOR_A_HANDOVER,
         }
@@ -146,9 +149,9 @@ impl CatchingUp {
         place.permitted_at.is_some()
     }
 
-    /// About how many shards wait for a permit to send entries to `peer`.
-    pub(crate) fn waiting_for(&self, peer: NodeId) -> usize {
-        self.queues.get(&(peer, Need::Entries)).map_or(0, |queue| queue.waiting.len())
+    /// About how many shards wait for a permit to send `peer` what it has `need` of.
+    pub(crate) fn waiting_for(&self, peer: NodeId, need: Need) -> usize {
+        self.queues.get(&(peer, need)).map_or(0, |queue| queue.waiting.len())
     }
 
     pub(super) fn take_called(&mut self) -> Vec<u32> {

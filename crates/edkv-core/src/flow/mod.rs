@@ -185,14 +185,14 @@ impl Flow {
         self.catching_up.ask(now, request, place)
     }
 
-    /// Whether some shard waits for a permit to send entries to `peer`.
-    pub(crate) fn has_queue_for(&self, peer: NodeId) -> bool {
-        self.catching_up.waiting_for(peer) > 0
+    /// Whether some shard waits for a permit to send `peer` what it has `need` of.
+    pub(crate) fn has_queue_for(&self, peer: NodeId, need: Need) -> bool {
+        self.catching_up.waiting_for(peer, need) > 0
     }
 
     /// How many shards' [bytes](Self::bytes) a shard with a permit may have in flight: its own, and some of those that wait.
-    pub(crate) fn shares_of_a_permit(&self, peer: NodeId) -> u64 {
-        (1 + self.catching_up.waiting_for(peer) / MAX_CATCHING_UP).min(MOST_SHARES) as u64
+    pub(crate) fn shares_of_a_permit(&self, peer: NodeId, need: Need) -> u64 {
+        (1 + self.catching_up.waiting_for(peer, need) / MAX_CATCHING_UP).min(MOST_SHARES) as u64
     }
 
     /// A new leader's part of the node's budget for large writes.

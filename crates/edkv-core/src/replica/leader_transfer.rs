@@ -151,7 +151,7 @@ impl LeaderTransfer {
         let follower = replica.followers().find(|it| it.id == home)?;
         let is_up = follower.phase == Phase::Running && now - follower.answered < lease;
         let is_gaining = follower.unsent_bytes.is_some() || sending.is_sending_keys_to(home);
-        if !is_up || !is_gaining || !replica.membership().is_voter(home) || is_catching_up(gate, home) {
+        if !is_up || !is_gaining || !replica.membership().is_voter(home) || gate.reports.is_catching_up(home) {
             return None;
         }
         let latest = now + lease * LEASES_TO_DRAIN_FOR_HOME;
@@ -326,7 +326,7 @@ impl LeaderTransfer {
         let elsewhere = home.filter(|&home| home != replica.id() && may_try);
         elsewhere.is_some_and(|home| {
             blocks_move_since.is_some()
-                || (!is_catching_up(gate, home)
+                || (!gate.reports.is_catching_up(home)
                     // A later placement may be the reason why that node has just handed over.
                     && gate.reports.shortage_of(home).is_none_or(|it| it.version <= version)
                     && !would_be_outrun(replica, gate.reports.loads(home)[1])
@@ -358,7 +358,7 @@ impl LeaderTransfer {
                 || is_held(home)
                 || !self.ward.is_sound(home)
                 || !self.homecoming.is_due(now)
-                || is_catching_up(gate, home)
+                || gate.reports.is_catching_up(home)
                 || gate.is_too_short_to_lead(home)
         };
         self.stand_ins.is_empty()
@@ -433,7 +433,7 @@ impl LeaderTransfer {
 fn sound_successors(gate: &Gate) -> impl Iterator<Item = NodeId> {
     gate.replica.peers().successors(gate.now).into_iter().filter(|&id| {
         !gate.is_too_short_to_lead(id)
-            && !is_catching_up(gate, id)
+            && !gate.reports.is_catching_up(id)
             && !would_be_outrun(gate.replica, gate.reports.loads(id)[1])
     })
 }
@@ -447,9 +447,4 @@ fn is_released(now: Time, replica: &Replica) -> bool {
 fn would_be_outrun(replica: &Replica, load: Load) -> bool {
     replica.membership().voters().count() > 3
         && load.slow_flushes() > replica.config().lease * LEASES_FOR_A_SUCCESSORS_DISK
-}
-
-/// Whether `home` is still catching up other shards. Every step of a handover would queue behind that backlog.
-fn is_catching_up(gate: &Gate, home: NodeId) -> bool {
-    gate.reports.shortages(gate.now).any(|(node, shortage, _)| node == home && shortage.is_catching_up)
 }

@@ -35,7 +35,8 @@ pub struct Shortage {
     pub disk: Option<DiskRoom>,
     /// Set if disk space is so low that the leader should keep at most these bytes uncommitted.
     pub disk_window: Option<u64>,
-    /// The node has just started, and its links, threads and disk are busy catching up replicas.
+    /// The node has just started, and its links, threads and disk are busy catching up the shards whose home it is.
+    /// A node of 0.1.0 or 0.2.0 says this until its other shards have caught up too.
     pub is_catching_up: bool,
     /// The version of the placement whose settings gave these limits. The replica sets this.
     pub version: u64,
@@ -241,6 +242,11 @@ impl Reports {
     /// Each other member's last reported shortage, and the report's age.
     pub(super) fn shortages(&self, now: Time) -> impl Iterator<Item = (NodeId, Shortage, Duration)> {
         self.heard.iter().map(move |heard| (heard.from, heard.report.shortage, now - heard.at))
+    }
+
+    /// See [`Shortage::is_catching_up`].
+    pub(super) fn is_catching_up(&self, member: NodeId) -> bool {
+        self.heard.iter().any(|it| it.from == member && it.report.shortage.is_catching_up)
     }
 
     /// Renews the report of `member` from a grant of its node. The limits in `node` apply only if the group `has_limits`.

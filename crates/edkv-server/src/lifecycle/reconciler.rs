@@ -36,8 +36,6 @@ const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const COMMIT_POLL: Duration = Duration::from_millis(2);
 /// How often a replica of the meta group looks, after a review that found nothing to do.
 const IDLE_REVIEW_EVERY: Duration = Duration::from_millis(500);
-/// How long after startup a replica may count as catching up: without a known leader, and with one.
-const CATCH_UP_LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 
 pub(crate) struct Reconciler {
     host: LocalHost,
@@ -163,19 +161,17 @@ fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-/// Clears `is_catching_up` once the replicas that the node started with have caught up, apart from those of
+/// Clears `is_catching_up` once the shards whose home this node is have caught up, apart from those of
 /// [`stragglers`]. Leadership can then return.
 pub(crate) async fn await_catch_up(host: LocalHost) {
-    let groups = Vec::from_iter(host.cluster.placement().groups_on(host.cluster.me.number));
+    let (placement, me) = (host.cluster.placement(), host.cluster.me.number);
+    let mut homes = placement.homes();
+    let groups = Vec::from_iter(placement.groups_on(me).filter(|&group| homes.node_of(group).number == me));
     let (began, mut replicas) = (clock::now().time, vec![Returning { leader: None, is_behind: true }; groups.len()]);
     while !stragglers::are_all_that_is_left(&replicas) {
         tokio::time::sleep(REVIEW_EVERY).await;
         let now = clock::now();
-        let look = |shard: &mut Shard| {
-            let leader = shard.replica().leader();
-            let limit = if leader.is_some() { CATCH_UP_LIMITS.1 } else { CATCH_UP_LIMITS.0 };
-            Returning { leader, is_behind: !shard.is_ready(now) && now.time - began < limit }
-        };
+        let look = |shard: &mut Shard| Returning::of(shard, began, now);
         for (&group, replica) in groups.iter().zip(&mut replicas).filter(|(_, it)| it.is_behind) {
             *replica = host.replicas.with_shard(group, look).unwrap_or(Returning { is_behind: false, ..*replica });
         }

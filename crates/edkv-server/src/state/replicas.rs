@@ -54,7 +54,8 @@ pub(crate) struct Replicas {
     newly_used: Mutex<Vec<u32>>,
     /// Set at SIGTERM.
     pub(crate) is_stopping: AtomicBool,
-    /// Set from startup until every replica has caught up. Leaders do not transfer leadership here meanwhile.
+    /// Set from startup until the shards whose home this node is [have caught up](edkv_core::stragglers). Leaders neither
+    /// transfer leadership here meanwhile, nor catch up the other shards.
     pub(crate) is_catching_up: AtomicBool,
 }
 

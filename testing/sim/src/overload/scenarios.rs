@@ -32,6 +32,10 @@ pub enum Scenario {
     LopsidedNodeReturn,
     /// One of three nodes with 1,024 replicas each returns after 4 s. Its peers' cores have little room.
     ManyShardsReturn,
+    /// One of three nodes with 102 replicas each starts again after 8 s. Every link carries 60 MB a second.
+    NarrowStart,
+    /// The same, with an empty disk.
+    NarrowRebuild,
     /// For 12 s, both followers' links carry a quarter of the load.
     NarrowLinks,
     /// One follower's disk takes 1.5 s to flush, and the other nodes have hiccups of 50 ms.
@@ -119,6 +123,8 @@ pub(super) struct Workload {
 pub(super) enum Change {
     Isolate,
     Return,
+    /// The zone's nodes say that they have just started, and so catch up their own shards first.
+    Started,
     /// The zone's nodes restart with empty disks.
     Wipe,
     Sending(Rate),
@@ -312,6 +318,14 @@ impl Plan {
         Self { home_zones: 3, shards: 1024, value_bytes: 250, ..plan }
     }
 
+    /// A node undergoes `change` as it starts.
+    fn narrow_start(change: Change) -> Self {
+        let link = |zone| [Change::Sending, Change::Receiving].map(|queue| (0, zone, queue(megabytes(60))));
+        let start = [change, Change::Started, Change::Return].map(|it| (10_000, 0, it));
+        let changes = (0..3).flat_map(link).chain([(2000, 0, Change::Isolate)]).chain(start);
+        Self { home_zones: 3, shards: 102, keys: 2000, ..Self::one_leader(20_000, (10_000, 25_000), changes.collect()) }
+    }
+
     fn distant_return() -> Self {
         let detours = (0..3).map(|zone| (1000, zone, Change::Detour(Duration::from_millis(50))));
         let changes = detours.chain([(2000, 0, Change::Isolate), (4000, 0, Change::Return)]);
@@ -405,6 +419,8 @@ impl Scenario {
             Self::LongerRoute | Self::LongerRoutes => Plan::detoured(self == Self::LongerRoutes),
             Self::LongerWideRoutes => Plan { window_bytes: 1 << 20, ..Plan::detoured(true) },
             Self::ManyShardsReturn => Plan::many_shards_return(),
+            Self::NarrowStart => Plan::narrow_start(Return),
+            Self::NarrowRebuild => Plan::narrow_start(Wipe),
             Self::DistantReturn => Plan::distant_return(),
             Self::OverloadEnds => overload_ends(2, 24, (10_000, 16_000)),
             Self::OverloadBarelyEnds => overload_ends(2, 12, (50_000, 56_000)),
