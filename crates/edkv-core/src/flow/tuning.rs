@@ -113,6 +113,9 @@ pub const HEAD_START: Duration = Duration::from_secs(10);
 /// handovers' time, and a thousand only seven times as long.
 pub const WAITING_FOR_A_HANDOVER: usize = 16;
 
+/// A shard with more old entries than this to send moves to a spare thread, and so is applied by the follower's spare thread.
+pub const FAR_BEHIND_BYTES: u64 = 1 << 20;
+
 /// The bytes of one step of catching up. Encoding them takes about a [`TURN`], and so does loading them.
 pub const STEP_BYTES: u64 = 64 << 10;
 

@@ -37,7 +37,7 @@ pub struct Candidates {
     pub receiving: usize,
     /// The shard's place in a round-robin over the workers that are in use.
     pub leading: usize,
-    /// Its place in a round-robin over all workers. All chunks of one snapshot must use the same connection.
+    /// The one for a shard that [has much to send](crate::replica::Shard::has_bulk_to_send). It should serve no clients.
     pub transferring: usize,
     /// The last to get shards. It leads the meta group, so that an operator's orders seldom wait for a long round.
     pub last: usize,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ed_raft::{FollowerState, Index, Replica, Time};
 
 use super::recipient::Recipient;
-use crate::flow::tuning::{HEAD_START, LEASES_OF_A_PERMIT, PACKET_BYTES, STEP_BYTES};
+use crate::flow::tuning::{FAR_BEHIND_BYTES, HEAD_START, LEASES_OF_A_PERMIT, PACKET_BYTES, STEP_BYTES};
 use crate::flow::{Flow, Load, Need, Place, Request, Traffic};
 
 /// What a follower may be sent in this round.
@@ -37,6 +37,8 @@ pub(super) struct Lag {
     flooded_until: Time,
     /// Whether the last round left entries and credit for another step.
     wants_step: bool,
+    /// Whether the shard has queued with much to send, and has not finished.
+    pub(super) is_far: bool,
 }
 
 /// Whether the commits of `replica` wait for its voters that are behind: the `current` ones are too few, or seem stuck.
@@ -86,9 +88,11 @@ impl Lag {
             self.place = None;
             Pace::Held
         } else {
+            self.is_far |= follower.unsent_bytes > Some(FAR_BEHIND_BYTES);
             let request = Request { shard, peer: follower.id, need: self.need, is_urgent: false };
             if flow.ask_for_permit(now, request, &mut self.place) { Pace::Steps } else { Pace::Held }
         };
+        self.is_far &= self.pace == Pace::Steps || self.place.is_some();
     }
 
     /// Whether the shard lets the follower's [own shards](crate::stragglers) go first. It does until they have caught up, and for
