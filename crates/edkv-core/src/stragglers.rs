@@ -11,9 +11,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Time};
-
-use crate::replica::{Now, Shard};
+use ed_raft::{NodeId, Replica, Time};
 
 /// How long after the start a replica may count as catching up: without a known leader, and with one.
 const LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
@@ -28,11 +26,12 @@ pub struct Returning {
 }
 
 impl Returning {
-    /// The state of `shard`, on a node that `began` to catch up then.
-    pub fn of(shard: &Shard, began: Time, now: Now) -> Self {
-        let leader = shard.replica().leader();
+    /// The state of `replica`, on a node that `began` to catch up then. One that only waits to be verified is not behind:
+    /// that takes none of the node's time, and may wait for another node for minutes.
+    pub fn of(replica: &Replica, began: Time, now: Time) -> Self {
+        let leader = replica.leader();
         let limit = if leader.is_some() { LIMITS.1 } else { LIMITS.0 };
-        Self { leader, is_behind: !shard.is_ready(now) && now.time - began < limit }
+        Self { leader, is_behind: !replica.status().is_caught_up(now) && now - began < limit }
     }
 }
 

@@ -56,14 +56,18 @@ impl StatusView<'_> {
 
     /// Whether this replica is verified, caught up and able to vote, so that another member can be restarted.
     pub fn is_ready(self, now: Time) -> bool {
-        let is_current = match &self.replica.role {
+        self.is_caught_up(now) && self.is_verified()
+    }
+
+    /// Like [`Self::is_ready`], whether or not the replica is verified.
+    pub fn is_caught_up(self, now: Time) -> bool {
+        match &self.replica.role {
             Role::Follower(follower) => {
                 follower.is_caught_up() && !self.replica.core.has_backlog && !self.replica.core.is_starting(now)
             }
             Role::Candidate(_) => false,
             Role::Leader(_) => self.replica.serving(now).is_ok(),
-        };
-        is_current && self.is_verified()
+        }
     }
 
     /// Whether this replica declined to lead because half of the group's disks have lost data. Durable writes may be

@@ -6,6 +6,7 @@ use ed_raft::{NodeId, Refusal};
 use edkv_core::flow::Flow;
 use edkv_core::flow::tuning::{HEAD_START, MAX_CATCHING_UP, STEP_BYTES};
 use edkv_core::replica::Shortage;
+use edkv_core::stragglers::Returning;
 
 use crate::group::Group;
 
@@ -212,4 +213,17 @@ fn a_shard_that_needs_the_follower_for_its_quorum_does_not_wait_for_the_follower
         group.pass(1000 * MS);
         assert_eq!(group.shards[2].store().len(), puts as usize + 1);
     }
+}
+
+#[test]
+fn a_replica_that_has_every_entry_and_cannot_be_verified_does_not_hold_up_its_node() {
+    let mut group = Group::new();
+    group.miss(400);
+    let began = group.now.time;
+    group.slow_disks.insert(1, Duration::from_secs(3600));
+    group.start(2, None);
+    group.pass(1000 * MS);
+    let replica = group.shards[2].replica();
+    assert!(replica.leader().is_some() && !replica.status().is_verified());
+    assert!(!Returning::of(replica, began, group.now.time).is_behind);
 }

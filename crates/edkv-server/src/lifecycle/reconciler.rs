@@ -171,7 +171,7 @@ pub(crate) async fn await_catch_up(host: LocalHost) {
     while !stragglers::are_all_that_is_left(&replicas) {
         tokio::time::sleep(REVIEW_EVERY).await;
         let now = clock::now();
-        let look = |shard: &mut Shard| Returning::of(shard, began, now);
+        let look = |shard: &mut Shard| Returning::of(shard.replica(), began, now.time);
         for (&group, replica) in groups.iter().zip(&mut replicas).filter(|(_, it)| it.is_behind) {
             *replica = host.replicas.with_shard(group, look).unwrap_or(Returning { is_behind: false, ..*replica });
         }
