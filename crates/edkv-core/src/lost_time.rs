@@ -248,6 +248,11 @@ impl PeerClocks {
         loss.is_none()
     }
 
+    /// The incarnation that `peer` has last shown.
+    pub fn incarnation_of(&self, peer: NodeId) -> Option<u64> {
+        self.0.lock().exchanges.with.get(&peer.0).map(|it| it.theirs.incarnation)
+    }
+
     /// The first peer by whose clock this machine has lost time, and how much. The host must then
     /// [close](edkv_log::Standing::close_in_doubt) the log, and start again.
     pub fn loss(&self) -> Option<(NodeId, Duration)> {

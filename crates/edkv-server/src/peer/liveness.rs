@@ -7,7 +7,8 @@
 //!
 //! Silence alone closes nothing, since the peer may be paused or short of processor, and closing would lose what is on
 //! the way. The dialler opens a second connection to the same thread, and gives up the first only if the second is
-//! answered and the first still is not.
+//! answered and the first still is not. If the peer has rebooted meanwhile, the first can never be answered. It is given up at
+//! once, since TCP may not try it again for many seconds.
 
 use std::convert::Infallible;
 use std::io;
@@ -107,11 +108,13 @@ pub(super) async fn watch<Meanwhile: Future<Output = Infallible>>(
     meanwhile: impl Fn() -> Meanwhile,
 ) -> io::Result<Connected> {
     let mut refounded = std::pin::pin!(cluster.until_refounded());
+    let incarnation = cluster.peer_clocks.incarnation_of(peer);
+    let has_rebooted = || cluster.peer_clocks.incarnation_of(peer) != incarnation;
     loop {
         let after_silence = async {
             sleep(SILENT_AFTER).await;
             tokio::select! {
-                connected = dial_until_answered(cluster, peer, worker) => connected,
+                connected = dial_until_answered((cluster, peer, worker), has_rebooted) => connected,
                 never = meanwhile() => match never {},
             }
         };
@@ -120,17 +123,24 @@ pub(super) async fn watch<Meanwhile: Future<Output = Infallible>>(
             () = &mut refounded => return Err(io::Error::other("this node is now of another cluster")),
             answer = answers.read_u64() => answer.map(&answered)?,
             connected = after_silence => {
-                tracing::warn!("a connection to node {peer} has stalled, and a new one takes its place");
+                let why = if has_rebooted() { "has outlived that node's boot" } else { "has stalled" };
+                tracing::warn!("a connection to node {peer} {why}, and a new one takes its place");
                 return Ok(connected);
             }
         }
     }
 }
 
-async fn dial_until_answered(cluster: &Cluster, peer: NodeId, worker: usize) -> Connected {
+async fn dial_until_answered(
+    (cluster, peer, worker): (&Cluster, NodeId, usize),
+    has_rebooted: impl Fn() -> bool,
+) -> Connected {
     loop {
         let (mut stream, version) = dial(cluster, peer, worker, || ()).await;
         let answer = timeout(SILENT_AFTER, async { ping(&mut stream).await.and(stream.read_u64().await) }).await;
+        if matches!(answer, Ok(Ok(_))) && has_rebooted() {
+            return (stream, version);
+        }
         for _ in 0..GRACE_STEPS {
             sleep(GRACE_PERIOD / GRACE_STEPS).await;
         }

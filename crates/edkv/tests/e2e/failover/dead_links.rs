@@ -29,6 +29,24 @@ fn nodes_dial_again_when_their_connections_stall_behind_a_proxy() {
     assert!(holds_within(15, put), "stalled links are not redialled");
 }
 
+#[test]
+fn silent_connections_to_a_node_that_has_rebooted_are_known_to_be_dead() -> Result<()> {
+    let cluster = with_every_link_used()?;
+    let rebooting = cluster.node("c0");
+    cluster.change_network(|network| {
+        network.isolate(&["c0"]);
+        network.stall_open_connections();
+    });
+    rebooting.kill();
+    rebooting.delete_marker()?;
+    rebooting.start()?;
+    cluster.change_network(Network::heal);
+    cluster.wait_ready()?;
+    wait_until("b0 tells the reboot from a stall", || {
+        Ok(cluster.node("b0").log().contains("has outlived that node's boot"))
+    })
+}
+
 /// An operator who trusted the status would stop `a0`, and the other two could elect no leader.
 #[test]
 #[ignore = "cargo xtask slow"]
