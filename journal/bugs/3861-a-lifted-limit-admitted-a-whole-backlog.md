@@ -14,3 +14,5 @@ The trace shows the tails. That the limit had been lifted follows from reading t
 ## The fix
 
 In an overload, the bound holds with or without a limit. `a_follower_catches_up_although_writers_could_fill_its_link` failed before the fix, and is unchanged.
+
+The first fix also bounded a shard that was sending a snapshot. The snapshot's window is a share of the same limit, so `a_slow_follower_catches_up_while_its_leader_is_short_of_memory` then failed. Such a shard is now left as it was.
