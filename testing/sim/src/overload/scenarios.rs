@@ -364,6 +364,8 @@ impl Plan {
     }
 }
 
+const TUNNEL: Rate = Rate { packets: 38_000, ..megabytes(1000) };
+
 fn loud(per_second: u64) -> Workload {
     Workload { kind: Kind::Put, per_second, is_quiet: false }
 }
@@ -374,7 +376,7 @@ fn quiet(puts: u64, syncs: u64) -> Vec<Workload> {
         .into()
 }
 
-pub(super) fn megabytes(per_second: u64) -> Rate {
+pub(super) const fn megabytes(per_second: u64) -> Rate {
     Rate { bytes: per_second * 1_000_000, packets: 1_000_000 }
 }
 
@@ -382,8 +384,7 @@ impl Scenario {
     pub(super) fn plan(self) -> Plan {
         use Change::*;
         let ms = Duration::from_millis;
-        let tunnel = Rate { packets: 38_000, ..megabytes(1000) };
-        let slowed = |at, packets| [Sending, Receiving].map(|queue| (at, 1, queue(Rate { packets, ..tunnel })));
+        let slowed = |at, packets| [Sending, Receiving].map(|queue| (at, 1, queue(Rate { packets, ..TUNNEL })));
         let zone_loss = [[(2000, 2, Isolate), (5000, 2, Return)], slowed(2000, 12_000)].concat();
         let zone_return = |change| {
             let changes = vec![(2000, 2, Isolate), (5000, 2, change), (5000, 2, Return)];
@@ -397,11 +398,11 @@ impl Scenario {
         };
         match self {
             Self::Stall => {
-                let changes = [&[(2000, 2, Isolate)][..], &slowed(2500, 7_000), &slowed(4500, tunnel.packets)].concat();
-                Plan { clients_back_off: false, ..Plan::crowded(tunnel, (2000, 7000), changes) }
+                let changes = [&[(2000, 2, Isolate)][..], &slowed(2500, 7_000), &slowed(4500, TUNNEL.packets)].concat();
+                Plan { clients_back_off: false, ..Plan::crowded(TUNNEL, (2000, 7000), changes) }
             }
             Self::ZoneLoss => Plan { step_aside: StepAside::Never, ..Self::SickZoneLoss.plan() },
-            Self::SickZoneLoss => Plan::crowded(tunnel, (2000, 20_000), zone_loss),
+            Self::SickZoneLoss => Plan::crowded(TUNNEL, (2000, 20_000), zone_loss),
             Self::ZoneReturn => zone_return(Return),
             Self::ZoneRebuilt => zone_return(Wipe),
             Self::LopsidedReturn => zone_return(Return).after([(1970, 1, Isolate), (2000, 1, Return)]),
