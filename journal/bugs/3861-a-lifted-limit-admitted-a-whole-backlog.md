@@ -2,7 +2,7 @@
 
 2027-01-10
 
-The simulator's `catch-up-overloaded` found it with seed 2, once [handovers in turn](../3860-a-nodes-own-shards-first.md) had changed that run's course. All 64 shards paused for 1.36 s. Nothing was lost.
+The simulator's `catch-up-overloaded` found it with seed 2, once [handovers in turn](../3860-a-nodes-return-traced.md) had changed that run's course. All 64 shards paused for 1.36 s. Nothing was lost.
 
 ## The cause
 

@@ -1,10 +1,7 @@
 //! When a node that has started may take back its shards.
 //!
-//! The node first catches up only the shards whose home it is. With three zones those are a third of its bytes, and their going
-//! home takes a third of the clients and of the new entries off the survivors. The leaders of its other shards wait.
-//!
-//! While the node itself is what limits that, a handover would queue behind the backlog. But once most of those shards' leaders
-//! have sent all they had, the node is idle, and only waits for the *stragglers*:
+//! While the node itself is what limits its catching up, a handover would queue behind the backlog, and so would its
+//! clients. But once most of its leaders have sent all they had, the node is idle, and only waits for the *stragglers*:
 //! leaders that are slow or overloaded. Taking back its shards is then what relieves them. A shard that is still behind
 //! is not handed over in either case. See journal/3021-deputies-and-stragglers.md.
 
@@ -16,7 +13,7 @@ use ed_raft::{NodeId, Replica, Time};
 /// How long after the start a replica may count as catching up: without a known leader, and with one.
 const LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 
-/// One of the replicas that a node started with, and whose home it is.
+/// One of the replicas that a node started with.
 #[derive(Clone, Copy, Debug)]
 pub struct Returning {
     /// The shard's leader, if the replica knows it.

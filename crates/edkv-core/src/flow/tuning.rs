@@ -106,7 +106,7 @@ pub const MOST_SHARES: usize = 16;
 /// A shard that has sent old entries for so many leases lets the others go first. Its follower may never gain.
 pub const LEASES_OF_A_PERMIT: u32 = 5;
 
-/// The longest that a shard lets those whose home is on the follower's node catch up before it.
+/// Homes' snapshots pass those that have waited for a permit for up to this much longer.
 pub const HEAD_START: Duration = Duration::from_secs(10);
 
 /// A thread hands one shard at a time to a home, and one more for every so many that wait. A dozen shards then take as many

@@ -35,8 +35,7 @@ pub struct Shortage {
     pub disk: Option<DiskRoom>,
     /// Set if disk space is so low that the leader should keep at most these bytes uncommitted.
     pub disk_window: Option<u64>,
-    /// The node has just started, and its links, threads and disk are busy catching up the shards whose home it is.
-    /// A node of 0.1.0 or 0.2.0 says this until its other shards have caught up too.
+    /// The node has just started, and its links, threads and disk are busy catching up replicas.
     pub is_catching_up: bool,
     /// The version of the placement whose settings gave these limits. The replica sets this.
     pub version: u64,

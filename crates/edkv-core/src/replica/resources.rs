@@ -7,7 +7,6 @@ use std::time::Duration;
 use ed_raft::{Body, FollowerState, Message, NodeId, Time};
 use edkv_log::StateSize;
 use edkv_store::Relocation;
-use edkv_wire::META_GROUP;
 use smallvec::SmallVec;
 
 use super::gate::Gate;
@@ -255,28 +254,16 @@ impl Shard {
         let can_keep_up = self.replica.membership().is_voter(state.id) && gate.short_disk_of(state.id).is_none();
         let is_home = self.leader_transfer.is_home(state.id);
         let disk_wait = self.reports.loads(state.id)[1].slow_flushes();
-        let is_busy_with_homes = !is_home && self.number != META_GROUP && gate.reports.is_catching_up(state.id);
         let is_successor = self.leader_transfer.is_successor(now.time, &self.replica, state.id);
         Recipient {
             state,
             room: gate.limit_in_flight(&state),
             can_keep_up,
             is_home,
-            is_busy_with_homes,
             is_successor,
             disk_wait,
             snapshot_bytes: None,
         }
-    }
-
-    /// Whether a snapshot for follower `id` must let that node's own shards go first.
-    pub(super) fn gives_way(&mut self, now: Now, id: NodeId, flow: &mut Flow) -> bool {
-        let recipient = self.replica.followers().find(|it| it.id == id).map(|it| self.recipient(now, it));
-        let lease = self.replica.config().lease;
-        self.leading
-            .as_mut()
-            .zip(recipient)
-            .is_some_and(|(it, recipient)| it.sender.gives_way(now.time, &recipient, lease, flow))
     }
 
     /// See [`Recipient::paced_share`].

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use ed_raft::{NodeId, Refusal};
 use edkv_core::flow::Flow;
-use edkv_core::flow::tuning::{HEAD_START, MAX_CATCHING_UP, STEP_BYTES};
-use edkv_core::replica::Shortage;
+use edkv_core::flow::tuning::{MAX_CATCHING_UP, STEP_BYTES};
 use edkv_core::stragglers::Returning;
 
 use crate::group::Group;
@@ -25,16 +24,6 @@ impl Group {
 
     fn set_home(&mut self, home: u32) {
         self.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(home)));
-    }
-
-    /// A group in which node 2 has missed so many puts, and is catching up its own shards.
-    fn behind_homes(puts: u32) -> Self {
-        let mut group = Self::new();
-        group.shards[2].set_shortage(Shortage { is_catching_up: true, ..Shortage::default() });
-        group.miss(puts);
-        group.wait();
-        assert_eq!(group.shards[2].store().len(), 0, "the shard gives way");
-        group
     }
 
     /// A group whose leader's thread has given all its permits for node 2 to other groups, where that node's disk hangs, and
@@ -190,29 +179,6 @@ fn a_home_does_not_wait_for_the_permits_of_other_shards() {
     group.set_home(2);
     group.wait();
     assert_eq!(group.serving(), [2]);
-}
-
-#[test]
-fn entries_and_snapshots_wait_for_the_followers_own_shards_until_those_are_done_or_late_or_this_one_is_a_home() {
-    let ends: [fn(&mut Group); 3] =
-        [|it| it.shards[2].set_shortage(Shortage::default()), |it| it.pass(HEAD_START), |it| it.set_home(2)];
-    for (puts, end) in [400, 9000].into_iter().flat_map(|puts| ends.map(|end| (puts, end))) {
-        let mut group = Group::behind_homes(puts);
-        end(&mut group);
-        group.wait();
-        assert_eq!(group.shards[2].store().len(), puts as usize);
-    }
-}
-
-#[test]
-fn a_shard_that_needs_the_follower_for_its_quorum_does_not_wait_for_the_followers_own_shards() {
-    for puts in [400, 9000] {
-        let mut group = Group::behind_homes(puts);
-        group.cut_off.insert(1);
-        group.set(0, b"key", b"value").unwrap();
-        group.pass(1000 * MS);
-        assert_eq!(group.shards[2].store().len(), puts as usize + 1);
-    }
 }
 
 #[test]

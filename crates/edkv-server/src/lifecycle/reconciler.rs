@@ -161,12 +161,10 @@ fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-/// Clears `is_catching_up` once the shards whose home this node is have caught up, apart from those of
+/// Clears `is_catching_up` once the replicas that the node started with have caught up, apart from those of
 /// [`stragglers`]. Leadership can then return.
 pub(crate) async fn await_catch_up(host: LocalHost) {
-    let (placement, me) = (host.cluster.placement(), host.cluster.me.number);
-    let mut homes = placement.homes();
-    let groups = Vec::from_iter(placement.groups_on(me).filter(|&group| homes.node_of(group).number == me));
+    let groups = Vec::from_iter(host.cluster.placement().groups_on(host.cluster.me.number));
     let (began, mut replicas) = (clock::now().time, vec![Returning { leader: None, is_behind: true }; groups.len()]);
     while !stragglers::are_all_that_is_left(&replicas) {
         tokio::time::sleep(REVIEW_EVERY).await;

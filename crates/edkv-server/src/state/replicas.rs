@@ -54,8 +54,7 @@ pub(crate) struct Replicas {
     newly_used: Mutex<Vec<u32>>,
     /// Set at SIGTERM.
     pub(crate) is_stopping: AtomicBool,
-    /// Set from startup until the shards whose home this node is [have caught up](edkv_core::stragglers). Leaders neither
-    /// transfer leadership here meanwhile, nor catch up the other shards.
+    /// Set from startup until every replica has caught up. Leaders do not transfer leadership here meanwhile.
     pub(crate) is_catching_up: AtomicBool,
 }
 

@@ -28,8 +28,6 @@ pub struct Outcome {
     pub longest_queue: Duration,
     /// How long after a zone's return the last replica caught up, or `None` if a replica was still behind at the end.
     pub catch_up: Option<Duration>,
-    /// How long after a zone's return some shard was last away from its home.
-    pub away_for: Duration,
     /// How many snapshots were sent to their end.
     pub snapshots: u64,
     /// How many shards were led by their home node at the end.
@@ -172,11 +170,10 @@ impl fmt::Display for Outcome {
         )?;
         writeln!(
             f,
-            "shards     longest outage {:.2?}, {long} over 1 s, least share {}%, {} at home after {:.1?}",
+            "shards     longest outage {:.2?}, {long} over 1 s, least share {}%, {} at home",
             self.longest_outage(),
             self.least_share(),
-            self.at_home,
-            self.away_for
+            self.at_home
         )?;
         let (put, median, sync) = (self.put_latency(99), self.sync_latency(50), self.sync_latency(99));
         writeln!(f, "quiet      put p99 {put:.1?}, sync p50 {median:.1?}, p99 {sync:.1?}")?;

@@ -32,10 +32,6 @@ pub enum Scenario {
     LopsidedNodeReturn,
     /// One of three nodes with 1,024 replicas each returns after 4 s. Its peers' cores have little room.
     ManyShardsReturn,
-    /// One of three nodes with 102 replicas each starts again after 8 s. Every link carries 60 MB a second.
-    NarrowStart,
-    /// The same, with an empty disk.
-    NarrowRebuild,
     /// For 12 s, both followers' links carry a quarter of the load.
     NarrowLinks,
     /// One follower's disk takes 1.5 s to flush, and the other nodes have hiccups of 50 ms.
@@ -123,8 +119,6 @@ pub(super) struct Workload {
 pub(super) enum Change {
     Isolate,
     Return,
-    /// The zone's nodes say that they have just started, and so catch up their own shards first.
-    Started,
     /// The zone's nodes restart with empty disks.
     Wipe,
     Sending(Rate),
@@ -318,14 +312,6 @@ impl Plan {
         Self { home_zones: 3, shards: 1024, value_bytes: 250, ..plan }
     }
 
-    /// A node undergoes `change` as it starts.
-    fn narrow_start(change: Change) -> Self {
-        let link = |zone| [Change::Sending, Change::Receiving].map(|queue| (0, zone, queue(megabytes(60))));
-        let start = [change, Change::Started, Change::Return].map(|it| (10_000, 0, it));
-        let changes = (0..3).flat_map(link).chain([(2000, 0, Change::Isolate)]).chain(start);
-        Self { home_zones: 3, shards: 102, keys: 2000, ..Self::one_leader(20_000, (10_000, 25_000), changes.collect()) }
-    }
-
     fn distant_return() -> Self {
         let detours = (0..3).map(|zone| (1000, zone, Change::Detour(Duration::from_millis(50))));
         let changes = detours.chain([(2000, 0, Change::Isolate), (4000, 0, Change::Return)]);
@@ -364,8 +350,6 @@ impl Plan {
     }
 }
 
-const TUNNEL: Rate = Rate { packets: 38_000, ..megabytes(1000) };
-
 fn loud(per_second: u64) -> Workload {
     Workload { kind: Kind::Put, per_second, is_quiet: false }
 }
@@ -376,7 +360,7 @@ fn quiet(puts: u64, syncs: u64) -> Vec<Workload> {
         .into()
 }
 
-pub(super) const fn megabytes(per_second: u64) -> Rate {
+pub(super) fn megabytes(per_second: u64) -> Rate {
     Rate { bytes: per_second * 1_000_000, packets: 1_000_000 }
 }
 
@@ -384,7 +368,8 @@ impl Scenario {
     pub(super) fn plan(self) -> Plan {
         use Change::*;
         let ms = Duration::from_millis;
-        let slowed = |at, packets| [Sending, Receiving].map(|queue| (at, 1, queue(Rate { packets, ..TUNNEL })));
+        let tunnel = Rate { packets: 38_000, ..megabytes(1000) };
+        let slowed = |at, packets| [Sending, Receiving].map(|queue| (at, 1, queue(Rate { packets, ..tunnel })));
         let zone_loss = [[(2000, 2, Isolate), (5000, 2, Return)], slowed(2000, 12_000)].concat();
         let zone_return = |change| {
             let changes = vec![(2000, 2, Isolate), (5000, 2, change), (5000, 2, Return)];
@@ -398,11 +383,11 @@ impl Scenario {
         };
         match self {
             Self::Stall => {
-                let changes = [&[(2000, 2, Isolate)][..], &slowed(2500, 7_000), &slowed(4500, TUNNEL.packets)].concat();
-                Plan { clients_back_off: false, ..Plan::crowded(TUNNEL, (2000, 7000), changes) }
+                let changes = [&[(2000, 2, Isolate)][..], &slowed(2500, 7_000), &slowed(4500, tunnel.packets)].concat();
+                Plan { clients_back_off: false, ..Plan::crowded(tunnel, (2000, 7000), changes) }
             }
             Self::ZoneLoss => Plan { step_aside: StepAside::Never, ..Self::SickZoneLoss.plan() },
-            Self::SickZoneLoss => Plan::crowded(TUNNEL, (2000, 20_000), zone_loss),
+            Self::SickZoneLoss => Plan::crowded(tunnel, (2000, 20_000), zone_loss),
             Self::ZoneReturn => zone_return(Return),
             Self::ZoneRebuilt => zone_return(Wipe),
             Self::LopsidedReturn => zone_return(Return).after([(1970, 1, Isolate), (2000, 1, Return)]),
@@ -420,8 +405,6 @@ impl Scenario {
             Self::LongerRoute | Self::LongerRoutes => Plan::detoured(self == Self::LongerRoutes),
             Self::LongerWideRoutes => Plan { window_bytes: 1 << 20, ..Plan::detoured(true) },
             Self::ManyShardsReturn => Plan::many_shards_return(),
-            Self::NarrowStart => Plan::narrow_start(Return),
-            Self::NarrowRebuild => Plan::narrow_start(Wipe),
             Self::DistantReturn => Plan::distant_return(),
             Self::OverloadEnds => overload_ends(2, 24, (10_000, 16_000)),
             Self::OverloadBarelyEnds => overload_ends(2, 12, (50_000, 56_000)),

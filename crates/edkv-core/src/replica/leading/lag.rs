@@ -1,13 +1,12 @@
 //! How far a leader goes in bringing one follower up to date from its log: the shard's part in the thread's queue for
 //! catching up, and in its budget of steps.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use ed_raft::{FollowerState, Index, Replica, Time};
 
 use super::recipient::Recipient;
-use crate::flow::tuning::{FAR_BEHIND_BYTES, HEAD_START, LEASES_OF_A_PERMIT, PACKET_BYTES, STEP_BYTES};
+use crate::flow::tuning::{FAR_BEHIND_BYTES, LEASES_OF_A_PERMIT, PACKET_BYTES, STEP_BYTES};
 use crate::flow::{Flow, Load, Need, Place, Request, Traffic};
 
 /// What a follower may be sent in this round.
@@ -27,8 +26,6 @@ pub(super) struct Lag {
     pub(super) pace: Pace,
     need: Need,
     place: Option<Place>,
-    /// From when and until when the shard lets the follower's own shards go first.
-    gives_way: Option<Range<Time>>,
     /// The last index that was sent in a step. The permit is kept until the follower has flushed that.
     stepped_to: Index,
     next_step: Time,
@@ -84,28 +81,12 @@ impl Lag {
         } else if is_near_a_snapshot(replica, follower) || now < self.flooded_until {
             self.place.take_if(|it| it.permitted_at().is_none());
             Pace::Steps
-        } else if self.gives_way(now, recipient, lease, flow) {
-            self.place = None;
-            Pace::Held
         } else {
             self.is_far |= follower.unsent_bytes > Some(FAR_BEHIND_BYTES);
             let request = Request { shard, peer: follower.id, need: self.need, is_urgent: false };
             if flow.ask_for_permit(now, request, &mut self.place) { Pace::Steps } else { Pace::Held }
         };
         self.is_far &= self.pace == Pace::Steps || self.place.is_some();
-    }
-
-    /// Whether the shard lets the follower's [own shards](crate::stragglers) go first. It does until they have caught up, and for
-    /// one more lease, in which they go home over an empty link.
-    pub(super) fn gives_way(&mut self, now: Time, recipient: &Recipient, lease: Duration, flow: &mut Flow) -> bool {
-        // All other shards now begin at once, so they cannot have the limit that the last of those had alone.
-        if let Some(span) = self.gives_way.take_if(|it| now >= it.end) {
-            flow.note_silence(recipient.state.id, span, lease);
-        }
-        if recipient.is_busy_with_homes {
-            self.gives_way.get_or_insert(now..now).end = now + lease;
-        }
-        self.gives_way.as_ref().is_some_and(|it| now - it.start < HEAD_START)
     }
 
     /// Notes that a writer of this shard has had to wait.

@@ -20,8 +20,6 @@ pub(in crate::replica) struct Recipient {
     pub(in crate::replica) can_keep_up: bool,
     /// Whether it is the shard's home, and so takes the lead once it has caught up.
     pub(in crate::replica) is_home: bool,
-    /// Whether its node has started, and is catching up the shards whose home it is, of which this is not one.
-    pub(in crate::replica) is_busy_with_homes: bool,
     /// Whether the leader has just begun to hand over to it. The shard may then be paused until it has every entry.
     pub(in crate::replica) is_successor: bool,
     /// See [`Load::slow_flushes`](crate::flow::Load::slow_flushes).
