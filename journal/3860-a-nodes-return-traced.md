@@ -32,7 +32,7 @@ The limit for leading again is therefore the bytes of the node's *own* shards, w
 |---|---|
 | **Handovers in turn.** A thread hands over one shard at a time, and one more for every 16 that wait. | Clients are up to 1.2 ms late, in place of 5.6. The returning shards' put p99 is 2.6 ms in that second, in place of 9.7. The last is home about 0.1 s later. |
 | **Spare loops.** A shard with a snapshot or over 1 MiB to send moves to a loop that has no clients. Up to half of the loops are used so. | With nine nodes, catching up took 0.95 s in place of 1.55. That was on three loops of four, before the bound of a half. With three nodes, where two loops worked either way, nothing changed. |
-| **Homes have permits of their own.** A home that slips behind waits for no other shard's permit. | Not measured. Without it, five homes had waited for 0.4 s. |
+| **Homes have permits of their own.** A home that slips behind waits for no other shard's permit. | Not measured. Before it, five homes were once 0.4 s late, probably for that reason. |
 
 Each figure is from one pair of runs. **The three were not timed together.** Four bugs were fixed on the way: [3860](bugs/3860-a-successor-queued-for-its-last-entries.md), [3861](bugs/3861-a-lifted-limit-admitted-a-whole-backlog.md), [3862](bugs/3862-a-rebooted-node-heard-nothing-for-a-second.md) and [3863](bugs/3863-unverified-replicas-kept-a-node-from-leading.md).
 
