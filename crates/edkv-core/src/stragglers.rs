@@ -6,8 +6,12 @@
 //! is not handed over in either case. See journal/3021-deputies-and-stragglers.md.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Replica, Time};
+
+/// How long after the start a replica may count as catching up: without a known leader, and with one.
+const LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 
 /// One of the replicas that a node started with.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +20,16 @@ pub struct Returning {
     pub leader: Option<NodeId>,
     /// Whether the replica has yet to catch up.
     pub is_behind: bool,
+}
+
+impl Returning {
+    /// The state of `replica`, on a node that `began` to catch up then. One that only waits to be verified is not behind:
+    /// that takes none of the node's time, and may wait for another node for minutes.
+    pub fn of(replica: &Replica, began: Time, now: Time) -> Self {
+        let leader = replica.leader();
+        let limit = if leader.is_some() { LIMITS.1 } else { LIMITS.0 };
+        Self { leader, is_behind: !replica.status().is_caught_up(now) && now - began < limit }
+    }
 }
 
 /// Whether the leaders that have finished lead over two thirds of the node's `replicas`, or all.

@@ -106,8 +106,15 @@ pub const MOST_SHARES: usize = 16;
 /// A shard that has sent old entries for so many leases lets the others go first. Its follower may never gain.
 pub const LEASES_OF_A_PERMIT: u32 = 5;
 
-/// Homes pass the shards that have waited for a permit for up to this much longer.
+/// Homes' snapshots pass those that have waited for a permit for up to this much longer.
 pub const HEAD_START: Duration = Duration::from_secs(10);
+
+/// A thread hands one shard at a time to a home, and one more for every so many that wait. A dozen shards then take as many
+/// handovers' time, and a thousand only seven times as long.
+pub const WAITING_FOR_A_HANDOVER: usize = 16;
+
+/// A shard with more old entries than this to send moves to a spare thread, and so is applied by the follower's spare thread.
+pub const FAR_BEHIND_BYTES: u64 = 1 << 20;
 
 /// The bytes of one step of catching up. Encoding them takes about a [`TURN`], and so does loading them.
 pub const STEP_BYTES: u64 = 64 << 10;

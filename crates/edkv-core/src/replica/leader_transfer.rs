@@ -86,6 +86,11 @@ impl LeaderTransfer {
         self.home == Some(id)
     }
 
+    /// Whether this replica has just begun a handover to `id`.
+    pub(super) fn is_successor(&self, now: Time, replica: &Replica, id: NodeId) -> bool {
+        self.successor == Some(id) && !self.may_try_handover(now, replica)
+    }
+
     /// The handover to the home node that is under way, to tell the other members.
     pub(super) fn homecoming(&self) -> Option<Notice> {
         self.homecoming.under_way(self.home?)
@@ -146,7 +151,7 @@ impl LeaderTransfer {
         let follower = replica.followers().find(|it| it.id == home)?;
         let is_up = follower.phase == Phase::Running && now - follower.answered < lease;
         let is_gaining = follower.unsent_bytes.is_some() || sending.is_sending_keys_to(home);
-        if !is_up || !is_gaining || !replica.membership().is_voter(home) || is_catching_up(gate, home) {
+        if !is_up || !is_gaining || !replica.membership().is_voter(home) || gate.reports.is_catching_up(home) {
             return None;
         }
         let latest = now + lease * LEASES_TO_DRAIN_FOR_HOME;
@@ -321,12 +326,23 @@ impl LeaderTransfer {
         let elsewhere = home.filter(|&home| home != replica.id() && may_try);
         elsewhere.is_some_and(|home| {
             blocks_move_since.is_some()
-                || (!is_catching_up(gate, home)
+                || (!gate.reports.is_catching_up(home)
                     // A later placement may be the reason why that node has just handed over.
                     && gate.reports.shortage_of(home).is_none_or(|it| it.version <= version)
                     && !would_be_outrun(replica, gate.reports.loads(home)[1])
                     && self.flushes_promptly(gate, home))
         })
+    }
+
+    /// Whether the only reason to give up the lead is that the shard is away from home, and no writer waits for its return.
+    pub(super) fn can_wait(&self, gate: &Gate) -> bool {
+        let must_leave = self.stage != Stage::Running
+            || self.is_closing()
+            || self.blocks_move_since.is_some()
+            || !self.stand_ins.is_empty()
+            || self.ward.must_leave()
+            || gate.should_leave_for_room();
+        !must_leave && (gate.now >= self.drain_until || self.drain_until == Time::NEVER)
     }
 
     /// Whether this leader is at home, or cannot hand over until there is news of the home node or a pause has ended.
@@ -342,7 +358,7 @@ impl LeaderTransfer {
                 || is_held(home)
                 || !self.ward.is_sound(home)
                 || !self.homecoming.is_due(now)
-                || is_catching_up(gate, home)
+                || gate.reports.is_catching_up(home)
                 || gate.is_too_short_to_lead(home)
         };
         self.stand_ins.is_empty()
@@ -417,7 +433,7 @@ impl LeaderTransfer {
 fn sound_successors(gate: &Gate) -> impl Iterator<Item = NodeId> {
     gate.replica.peers().successors(gate.now).into_iter().filter(|&id| {
         !gate.is_too_short_to_lead(id)
-            && !is_catching_up(gate, id)
+            && !gate.reports.is_catching_up(id)
             && !would_be_outrun(gate.replica, gate.reports.loads(id)[1])
     })
 }
@@ -431,9 +447,4 @@ fn is_released(now: Time, replica: &Replica) -> bool {
 fn would_be_outrun(replica: &Replica, load: Load) -> bool {
     replica.membership().voters().count() > 3
         && load.slow_flushes() > replica.config().lease * LEASES_FOR_A_SUCCESSORS_DISK
-}
-
-/// Whether `home` is still catching up other shards. Every step of a handover would queue behind that backlog.
-fn is_catching_up(gate: &Gate, home: NodeId) -> bool {
-    gate.reports.shortages(gate.now).any(|(node, shortage, _)| node == home && shortage.is_catching_up)
 }

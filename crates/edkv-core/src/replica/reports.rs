@@ -243,6 +243,11 @@ impl Reports {
         self.heard.iter().map(move |heard| (heard.from, heard.report.shortage, now - heard.at))
     }
 
+    /// See [`Shortage::is_catching_up`].
+    pub(super) fn is_catching_up(&self, member: NodeId) -> bool {
+        self.heard.iter().any(|it| it.from == member && it.report.shortage.is_catching_up)
+    }
+
     /// Renews the report of `member` from a grant of its node. The limits in `node` apply only if the group `has_limits`.
     pub(super) fn hear_node(&mut self, at: Time, replica: &Replica, member: NodeId, node: Shortage, has_limits: bool) {
         // The node's figures may be a heartbeat old, and so lack writes that the member's own report has counted.

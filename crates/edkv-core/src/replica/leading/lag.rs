@@ -6,13 +6,13 @@ use std::time::Duration;
 use ed_raft::{FollowerState, Index, Replica, Time};
 
 use super::recipient::Recipient;
-use crate::flow::tuning::{LEASES_OF_A_PERMIT, PACKET_BYTES, STEP_BYTES};
+use crate::flow::tuning::{FAR_BEHIND_BYTES, LEASES_OF_A_PERMIT, PACKET_BYTES, STEP_BYTES};
 use crate::flow::{Flow, Load, Need, Place, Request, Traffic};
 
 /// What a follower may be sent in this round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Pace {
-    /// All that its limit allows. It is current or nearly so, or commits wait for it.
+    /// All that its limit allows. It is current or nearly so, or commits or a handover wait for it.
     #[default]
     Free,
     /// A step, once that is due.
@@ -24,6 +24,7 @@ pub(super) enum Pace {
 #[derive(Debug, Default)]
 pub(super) struct Lag {
     pub(super) pace: Pace,
+    need: Need,
     place: Option<Place>,
     /// The last index that was sent in a step. The permit is kept until the follower has flushed that.
     stepped_to: Index,
@@ -33,6 +34,8 @@ pub(super) struct Lag {
     flooded_until: Time,
     /// Whether the last round left entries and credit for another step.
     wants_step: bool,
+    /// Whether the shard has queued with much to send, and has not finished.
+    pub(super) is_far: bool,
 }
 
 /// Whether the commits of `replica` wait for its voters that are behind: the `current` ones are too few, or seem stuck.
@@ -65,10 +68,11 @@ impl Lag {
         flow: &mut Flow,
     ) {
         let (follower, lease) = (&recipient.state, replica.config().lease);
+        self.need = if recipient.is_home { Need::HomesEntries } else { Need::Entries };
         let is_over = |it: &mut Place| it.permitted_at().is_some_and(|at| now - at > lease * LEASES_OF_A_PERMIT);
-        self.place.take_if(|it| is_over(it) && flow.has_queue_for(follower.id));
+        self.place.take_if(|it| is_over(it) && flow.has_queue_for(follower.id, self.need));
         let is_close = traffic == Traffic::Live || follower.unsent_bytes.is_some_and(|it| it <= PACKET_BYTES);
-        self.pace = if is_close || is_needed {
+        self.pace = if is_close || is_needed || recipient.is_successor {
             self.place.take_if(|it| it.permitted_at().is_none() || follower.flushed >= self.stepped_to);
             Pace::Free
         } else if follower.unsent_bytes.is_none() || silence(now, follower) > 2 * lease {
@@ -78,9 +82,11 @@ impl Lag {
             self.place.take_if(|it| it.permitted_at().is_none());
             Pace::Steps
         } else {
-            let request = Request { shard, peer: follower.id, need: Need::Entries, is_urgent: recipient.is_home };
+            self.is_far |= follower.unsent_bytes > Some(FAR_BEHIND_BYTES);
+            let request = Request { shard, peer: follower.id, need: self.need, is_urgent: false };
             if flow.ask_for_permit(now, request, &mut self.place) { Pace::Steps } else { Pace::Held }
         };
+        self.is_far &= self.pace == Pace::Steps || self.place.is_some();
     }
 
     /// Notes that a writer of this shard has had to wait.
@@ -141,7 +147,7 @@ impl Lag {
     }
 
     fn window(&self, follower: &FollowerState, flow: &Flow) -> u64 {
-        let shares = if self.has_permit() { flow.shares_of_a_permit(follower.id) } else { 1 };
+        let shares = if self.has_permit() { flow.shares_of_a_permit(follower.id, self.need) } else { 1 };
         flow.bytes(follower.id, Traffic::CatchUp).unwrap_or_default().saturating_mul(shares)
     }
 }
