@@ -164,6 +164,11 @@ impl Client {
         }
     }
 
+    /// Counts every shard of a silent `node` as stuck, even one whose calls are held back for a batch.
+    pub(super) fn suspect(&mut self, node: usize, now: Time) {
+        self.queues.iter_mut().filter(|it| it.leader == node).for_each(|it| _ = it.stuck_since.get_or_insert(now));
+    }
+
     /// Drops the outstanding calls to a node that was partitioned.
     pub(super) fn reconnect(&mut self, node: usize) {
         self.links[node] = Link::default();

@@ -116,7 +116,12 @@ impl Outcome {
 
     /// The longest time that any shard had a put waiting and acknowledged none.
     pub fn longest_outage(&self) -> Duration {
-        self.shards.iter().map(|shard| shard.longest_outage).max().unwrap_or_default()
+        self.outages().max().unwrap_or_default()
+    }
+
+    /// The same for each shard, in the order of their numbers.
+    pub fn outages(&self) -> impl Iterator<Item = Duration> {
+        self.shards.iter().map(|shard| shard.longest_outage)
     }
 
     /// The lowest throughput of any shard, as a percentage of an equal share, or of the shard's own puts if those were

@@ -118,6 +118,8 @@ pub(super) struct Workload {
 #[derive(Clone, Copy)]
 pub(super) enum Change {
     Isolate,
+    /// The same, and the clients look for another leader of every shard that it led.
+    Lose,
     Return,
     /// The zone's nodes restart with empty disks.
     Wipe,
