@@ -4,7 +4,7 @@
 
 use super::Replica;
 use crate::leader::Leader;
-use crate::{Index, NodeId, Time};
+use crate::{FollowerState, Index, NodeId, Time};
 
 /// What this replica knows of the other members, if it leads. See [`Replica::peers`].
 #[derive(Clone, Copy)]
@@ -40,6 +40,12 @@ impl LeaderView<'_> {
     /// On a leader, the last index that waits for no link to a quorum. It may still wait for their disks.
     pub fn delivered(self) -> Option<Index> {
         self.replica.as_leader().ok().map(|leader| leader.delivered(&self.replica.core))
+    }
+
+    /// Whether this replica leads, and could commit with only the followers that `counts` accepts. As in any quorum, one that has
+    /// not answered in this term adds nothing, and one that is unverified adds nothing to a majority.
+    pub fn has_quorum(self, counts: impl Fn(&FollowerState) -> bool) -> bool {
+        self.replica.as_leader().is_ok_and(|leader| leader.has_quorum(&self.replica.core, counts))
     }
 
     /// Whether this replica leads, and no majority will remain once the [retiring](crate::Succession::retire) members stop. The host

@@ -35,14 +35,19 @@ pub(super) struct Lag {
     wants_step: bool,
 }
 
-/// Whether the commits of `replica` wait for its voters that are behind: the `current` ones are too few, or seem stuck.
-pub(super) fn lacks_quorum(now: Time, replica: &Replica, current: impl Iterator<Item = FollowerState>) -> bool {
-    let (membership, lease) = (replica.membership(), replica.config().lease);
-    // A leader waits for at most half a lease for its turn.
-    let patience = lease / 4 * 3;
-    let helps = |it: &FollowerState| membership.is_voter(it.id) && silence(now, it) < patience;
-    current.filter(helps).count() < membership.voters().count() / 2
-        || replica.tail(now).is_some_and(|tail| tail.age > patience)
+/// Whether the followers that answer and are current make no quorum, so that nothing commits until another has caught up.
+pub(super) fn lacks_quorum(now: Time, replica: &Replica, is_current: impl Fn(&FollowerState) -> bool) -> bool {
+    !replica.peers().has_quorum(|it| is_current(it) && silence(now, it) < patience(replica))
+}
+
+/// Whether commits have stopped, so that the current followers may be stuck although they answer.
+pub(super) fn is_stuck(now: Time, replica: &Replica) -> bool {
+    replica.tail(now).is_some_and(|tail| tail.age > patience(replica))
+}
+
+/// A leader waits for at most half a lease for its turn.
+fn patience(replica: &Replica) -> Duration {
+    replica.config().lease / 4 * 3
 }
 
 /// Whether the leader would soon drop the entries that `follower` lacks.

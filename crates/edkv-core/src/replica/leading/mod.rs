@@ -78,6 +78,11 @@ impl Leading {
         }
     }
 
+    /// Whether commits wait for a voter that is behind, or may.
+    pub(super) fn needs_laggards(&self, now: Time, replica: &Replica) -> bool {
+        self.sender.lacks_quorum(now, replica) || lag::is_stuck(now, replica)
+    }
+
     /// Whether replication has room for housekeeping beside the clients' writes.
     pub(super) fn keeps_up(&self, now: Time, replica: &Replica) -> bool {
         let tail = replica.tail(now).unwrap_or_default();
