@@ -42,6 +42,10 @@ pub const LEASES_OF_YIELDING: u32 = 50;
 /// Followers that yield keep their round trips near 50 ms. A much longer one has another cause than their bytes.
 pub const LONGEST_TRIP_OF_YIELDING: Duration = Duration::from_millis(75);
 
+/// What a shard may always have in flight to a voter without which it cannot commit. That is half a second of a busy shard's
+/// writes, so most such voters catch up in one round trip. No queue lowers it: other shards' limits fall, on every leader.
+pub const NEEDED_BYTES: u64 = 256 << 10;
+
 /// The time that a flush of up to this size takes is the disk's latency, which flow control cannot shorten. The time
 /// for further bytes counts as a queue. The size is 100 ms of the load that a node is sized for.
 pub const FLUSH_BYTES: u64 = 4 << 20;
