@@ -22,6 +22,8 @@ use super::tuning::{HEAD_START, LONGEST_STEP_PAUSE, MAX_CATCHING_UP, MAX_TRANSFE
 pub(crate) enum Need {
     Entries,
     VotersSnapshot,
+    /// A voter's, without which the shard cannot commit. Other snapshots yield to the clients, and may keep a permit for minutes.
+    NeededSnapshot,
     LearnersSnapshot,
 }
 
