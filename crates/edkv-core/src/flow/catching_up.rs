@@ -27,6 +27,8 @@ pub(crate) enum Need {
     /// The entries of a shard whose home the follower is. Other shards' never keep those waiting.
     HomesEntries,
     VotersSnapshot,
+    /// A voter's, without which the shard cannot commit. Other snapshots yield to the clients, and may keep a permit for minutes.
+    NeededSnapshot,
     LearnersSnapshot,
     /// The follower is the shard's home, and has caught up.
     Lead,
@@ -86,7 +88,7 @@ impl Need {
     fn permits(self, waiting: usize) -> usize {
         match self {
             Self::Entries | Self::HomesEntries => MAX_CATCHING_UP,
-            Self::VotersSnapshot | Self::LearnersSnapshot => MAX_TRANSFERS,
+            Self::VotersSnapshot | Self::NeededSnapshot | Self::LearnersSnapshot => MAX_TRANSFERS,
             Self::Lead => 1 + waiting / WAITING_FOR_A_HANDOVER,
         }
     }
