@@ -28,9 +28,7 @@ pub(crate) struct Candidate {
 impl Candidate {
     pub(crate) fn start(core: &mut RaftCore, now: Time, pre: bool) -> Self {
         let mut own_vote = WriteId(0);
-        if pre {
-            core.note_pre_vote_begun(now);
-        } else {
+        if !pre {
             core.enter_term(core.hard_to_store().term.next().max(core.first_term));
             core.hard.vote = Some((core.id, core.disk_state().incarnation));
             core.election.campaigns += 1;

@@ -82,8 +82,6 @@ struct Trial {
     began: Time,
     trusted_at: Option<Time>,
     owes_answer: bool,
-    /// Whether they passed well after the leader's trouble began, which so is no stall that all share.
-    has_outlived_leader: bool,
 }
 
 impl Trial {
@@ -127,12 +125,9 @@ impl Checker {
     /// Begins or prolongs a trial, which only a pass `since` then can end before `until`.
     pub(crate) fn try_links(&mut self, now: Time, leader: NodeId, since: Time, until: Time, config: &Config) {
         let since = since.max(now.before(config.grace_period()));
-        let (trusted_at, owes_answer, has_outlived_leader) = Default::default();
-        let mut trial =
-            Trial { leader, since, until, bytes: 0, began: now, trusted_at, owes_answer, has_outlived_leader };
+        let mut trial = Trial { leader, since, until, bytes: 0, began: now, trusted_at: None, owes_answer: false };
         if let Some(earlier) = self.trial(now).filter(|it| it.leader == leader) {
             trial = Trial { since: since.max(earlier.since), until: until.max(earlier.until), ..earlier };
-            trial.has_outlived_leader &= trial.since == earlier.since;
         } else if let Some(failed) = self.trial.filter(|it| it.trusted_at.is_none() && since <= it.until) {
             trial.began = failed.began;
         }
@@ -159,11 +154,6 @@ impl Checker {
     /// Whether a trial is under way, and has passed.
     pub(crate) fn has_passed_trial(&self, now: Time) -> bool {
         self.trial(now).is_some_and(|it| it.has_passed(now))
-    }
-
-    /// Whether a trial has shown that a majority could reach each other well after their leader was last `heard`.
-    pub(crate) fn has_outlived_leader(&self, now: Time, heard: Time) -> bool {
-        self.trial(now).is_some_and(|it| it.has_outlived_leader && it.since >= heard)
     }
 
     /// Whether the campaign that is due `at` that time was held for a check that has now passed. True only once.
@@ -253,7 +243,6 @@ impl LinkChecks {
         if let Some(mut trial) = core.checker.trial(now) {
             let has_passed = self.check(core, now, trial.since, Some(trial));
             trial.note_result(now, has_passed, &core.config);
-            trial.has_outlived_leader = self.has_majority(core, trial.since + core.config.lease / 4, Some(trial));
             if has_passed && std::mem::take(&mut trial.owes_answer) {
                 core.send(trial.leader, Body::ChallengeMet);
             }
@@ -270,33 +259,21 @@ impl LinkChecks {
         }
     }
 
-    /// Whether the link to `peer` has passed `since` then, with the size that the `trial` calls for.
-    fn has_passed(&self, core: &RaftCore, peer: NodeId, since: Time, trial: Option<Trial>) -> bool {
-        let passed_at = |it: &Check| match trial.filter(|it| it.bytes > check_bytes(&core.config)) {
-            Some(Trial { bytes, .. }) => (it.largest.0 >= bytes).then_some(it.largest.1),
-            None => it.passed_at,
-        };
-        peer == core.id || self.checks.get(&peer).and_then(passed_at) >= Some(since)
-    }
-
-    /// The same for the links to a majority, which leaves out the leader that is on trial.
-    fn has_majority(&self, core: &RaftCore, since: Time, trial: Option<Trial>) -> bool {
-        let suspect = trial.map(|it| it.leader);
-        core.log.membership().is_majority(|it| Some(it.id) != suspect && self.has_passed(core, it.id, since, trial))
-    }
-
     /// Returns whether the links to a majority have passed `since` then. If not, sends the checks that are due.
     fn check(&mut self, core: &mut RaftCore, now: Time, since: Time, trial: Option<Trial>) -> bool {
-        if self.has_majority(core, since, trial) {
+        let (suspect, least) = (trial.map(|it| it.leader), check_bytes(&core.config));
+        let bytes = trial.map_or(least, |it| it.bytes.max(least));
+        let passed_at =
+            |it: &Check| if bytes > least { (it.largest.0 >= bytes).then_some(it.largest.1) } else { it.passed_at };
+        let has_passed = |id| id == core.id || self.checks.get(&id).and_then(passed_at) >= Some(since);
+        let membership = core.log.membership();
+        if membership.is_majority(|it| Some(it.id) != suspect && has_passed(it.id)) {
             return true;
         }
         if trial.is_some_and(|it| core.puts_off_checks(now, it)) {
             return false;
         }
-        let (suspect, bytes) =
-            (trial.map(|it| it.leader), trial.map_or(0, |it| it.bytes).max(check_bytes(&core.config)));
-        let voters = core.log.membership().voters().map(|it| it.id);
-        let peers = voters.filter(|&id| Some(id) != suspect && !self.has_passed(core, id, since, trial));
+        let peers = membership.voters().map(|it| it.id).filter(|&id| Some(id) != suspect && !has_passed(id));
         let lease = core.config.lease;
         for peer in Vec::from_iter(peers) {
             let check = self.checks.entry(peer).or_default();

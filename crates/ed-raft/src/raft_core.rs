@@ -258,7 +258,6 @@ impl RaftCore {
 
     /// Neither asks for nor grants a pre-vote before `until`, unless the leader has released its term.
     pub(crate) fn put_off_election(&mut self, until: Time) {
-        self.election.reprieve.note_queue();
         if until > self.pre_vote_from && !self.is_released_from(self.term()) {
             self.pre_vote_from = until;
             self.campaign_after(until.max(self.starting_until));

@@ -3,8 +3,7 @@
 //! A stall that all replicas share, of their processes or their links, ends for all of them at about the same time. The
 //! followers are then free to elect one of themselves at once. Either of two signs makes them wait:
 //!
-//! - A pre-vote is won late. So the winner or its voters were stalled too, and the leader's silence shows nothing. But that silence is the
-//!   leader's own if the winner began on time, and had passed a [link check](crate::link_check) during the silence.
+//! - A pre-vote is won late. So the winner or its voters were stalled too, and the leader's silence shows nothing.
 //! - The leader has stepped down with a tail, and *claims* the next term.
 //!
 //! Each wait is bounded, and comes once in a silence. Neither gives a lease: this affects only the choice of leader.
@@ -21,8 +20,6 @@ const ON_TIME: u32 = 8;
 pub(crate) struct Reprieve {
     /// The end of the wait for a late pre-vote.
     late_until: Option<Time>,
-    /// Whether the leader has been silent for most of a lease in which this replica ran, and reached a majority.
-    is_silent_alone: bool,
     /// The end of the claimant's log, and of the wait for the claimant.
     claim: Option<(Position, Time)>,
 }
@@ -33,11 +30,6 @@ impl Reprieve {
         self.late_until.max(self.claim.map(|(_, until)| until)).unwrap_or(Time::ZERO)
     }
 
-    /// Notes a sign that the leader's messages are only queued. The wait for those can hide a stall.
-    pub(crate) fn note_queue(&mut self) {
-        self.is_silent_alone = false;
-    }
-
     /// Whether a candidate whose log ends at `last` gets no vote yet.
     pub(crate) fn bars(&self, now: Time, last: Position) -> bool {
         self.claim.is_some_and(|(end, until)| now < until && last < end)
@@ -45,12 +37,6 @@ impl Reprieve {
 }
 
 impl RaftCore {
-    /// Call this on beginning a pre-vote.
-    pub(crate) fn note_pre_vote_begun(&mut self, now: Time) {
-        self.election.reprieve.is_silent_alone |=
-            now < self.follower_lease_end() && self.checker.has_outlived_leader(now, self.inflow.heard_at);
-    }
-
     /// Call this on winning a pre-vote. The longer a stall was, the further apart its ends may be.
     pub(crate) fn note_pre_vote_won(&mut self, now: Time) {
         let lease = self.config.lease;
@@ -59,7 +45,7 @@ impl RaftCore {
         let late = now - if is_early { self.follower_lease_end() } else { self.free_at(true) + lease / 4 };
         // A leader that is slow, and not silent, has had its wait while this replica's link check stood.
         let may_be_stalled = self.awaited_leader().is_some() && now >= self.leader_is_slow_until();
-        if may_be_stalled && !self.election.reprieve.is_silent_alone && late > lease / ON_TIME {
+        if may_be_stalled && late > lease / ON_TIME {
             self.election.reprieve.late_until.get_or_insert(now + (late * 2).min(lease));
         }
     }
