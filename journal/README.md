@@ -428,6 +428,16 @@ These four are running records, and are long.
 - 3450 [The remaining targets, measured](3450-the-remaining-targets-measured.md)
 - 3599 [Sweeps before the release](3599-sweeps-before-the-release.md)
 - 3700 [The worst bugs' fixes, checked](3700-the-fixes-checked.md)
+- 3790 [Where the time goes, on one machine](3790-where-the-time-goes-on-one-machine.md)
+- 3800 [A zone dies and returns, on twelve servers](3800-a-zone-dies-on-twelve-servers.md)
+- 3820 [A takeover beside a starved survivor](3820-a-takeover-beside-a-starved-survivor.md)
+- 3840 [Loading at the speed of the disk](3840-loading-at-the-speed-of-the-disk.md)
+- 3860 [A node's return, traced](3860-a-nodes-return-traced.md)
+- 3880 [Lanes](3880-lanes.md)
+- 3881 [One worker beside two loops for clients](3881-one-worker-beside-two-loops.md)
+- 3882 [Syncs beyond capacity](3882-syncs-beyond-capacity.md)
+- 3900 [Cheaper moves](3900-cheaper-moves.md)
+- 3901 [What is left of the million's cycles](3901-what-is-left-of-the-million.md)
 
 ## Bugs
 

@@ -182,6 +182,16 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2325 [An old copy of a lone replica led](2325-an-old-copy-of-a-lone-replica-led.md)
 - 3061 [A leader served on after its proof against a jump had lapsed](3061-a-lapsed-proof-kept-keys-too-long.md)
 - 3381 [A scan listed a discarded key](3381-a-scan-listed-a-discarded-key.md)
+- 3720 [A stop beside a rebuilding node stranded puts](3720-a-stop-beside-a-rebuild-stranded-puts.md)
+- 3750 [A promotion took a recovered standby for whole](3750-a-promotion-took-a-recovered-standby-for-whole.md)
+- 3752 [A sharded message went nowhere](3752-a-sharded-message-went-nowhere.md)
+- 3753 [A woken leader answered before it invalidated](3753-a-woken-leader-answered-before-it-invalidated.md)
+- 3754 [A script lost the number that it took](3754-a-script-lost-the-number-that-it-took.md)
+- 3755 [A slow upload renewed a pipeline's budget](3755-a-slow-upload-renewed-a-pipelines-budget.md)
+- 3756 [The Rust client took any shard's receipt](3756-the-rust-client-took-any-shards-receipt.md)
+- 3757 [Half a shard passed for a whole one](3757-half-a-shard-passed-for-a-whole-one.md)
+- 3758 [A restore dropped users with a warning](3758-a-restore-dropped-users-with-a-warning.md)
+- 3759 [A replaced import can still write](3759-a-replaced-import-can-still-write.md)
 
 ## Hangs, and shards that stopped
 
@@ -274,6 +284,15 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2341 [A stop left an unsettled term unreleased](2341-a-stop-left-an-unsettled-term-unreleased.md)
 - 3382 [A thread took the signal with it](3382-a-thread-took-the-signal-with-it.md)
 - 3383 [A reboot waited for nobody](3383-a-reboot-waited-for-nobody.md)
+- 3721 [A busy shard never got its third voter back](3721-a-busy-shard-never-got-its-third-voter.md)
+- 3722 [Writers waited for a dead follower](3722-writers-waited-for-a-dead-follower.md)
+- 3724 [Other keys' expiry stopped a search](3724-other-keys-expiry-stopped-a-search.md)
+- 3751 [Wipes that interrupt rebuilds](3751-wipes-that-interrupt-rebuilds.md)
+- 3821 [A new leader counted on its dead predecessor](3821-a-new-leader-counted-on-the-dead.md)
+- 3860 [A successor queued for its last entries](3860-a-successor-queued-for-its-last-entries.md)
+- 3861 [A lifted limit admitted a whole backlog](3861-a-lifted-limit-admitted-a-whole-backlog.md)
+- 3862 [A rebooted node heard nothing for a second](3862-a-rebooted-node-heard-nothing-for-a-second.md)
+- 3863 [Unverified replicas kept a node from leading](3863-unverified-replicas-kept-a-node-from-leading.md)
 
 ## The clients and the import
 
@@ -432,6 +451,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2314 [An import did not name the missing pattern](2314-an-import-did-not-name-the-missing-pattern.md)
 - 2315 [Two nodes without a record of the import](2315-two-nodes-without-a-record.md)
 - 2317 [An import's probes misjudged two users](2317-an-imports-probes-misjudged-two-users.md)
+- 3723 [Plain puts waited behind durable keys](3723-plain-puts-waited-behind-durable-keys.md)
 
 ## Security
 
@@ -700,6 +720,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3645 [Every named user could send a chunk](3645-every-named-user-could-send-a-chunk.md)
 - 3646 [An empty append-only file passed the guard](3646-an-empty-append-only-file-passed-the-guard.md)
 - 3647 [A standby lacked a field that expires](3647-a-standby-lacked-a-field-that-expires.md)
-- 3648 [A recovery of shard 0 forgets an import](3648-a-recovery-of-shard-0-forgets-an-import.md): open.
+- 3648 [A recovery of shard 0 forgets an import](3648-a-recovery-of-shard-0-forgets-an-import.md): fixed in 3750.
 - 3649 [An import waited for room again and again](3649-an-import-waited-for-room-again-and-again.md)
 - 3488 [A restore in torture kept a quorum](3488-a-restore-in-torture-kept-a-quorum.md): one detail is not explained.
