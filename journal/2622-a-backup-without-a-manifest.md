@@ -2,8 +2,6 @@
 
 2027-01-10
 
-Superseded: [such a restore now needs the flag](bugs/3758-a-restore-dropped-users-with-a-warning.md).
-
 ## The problem
 
 A backup of `8d601802` that has lost its `manifest.json` is restored without its users, on nodes without passwords, with only a warning. [Two attempts](bugs/2287-a-backup-passed-for-an-older-one.md) had tried to tell it from a backup of `5e345bc4`.

@@ -147,8 +147,8 @@ impl Directory {
         )
     }
 
-    /// Fails if the backup, which is in `directory`, has lost its users, or may have.
-    pub(crate) fn check_has_users(&self, directory: &Path) -> Result<()> {
+    /// Fails if the backup, which is in `directory`, has lost its users, or if it may have, and the new cluster `has_passwords`.
+    pub(crate) fn check_has_users(&self, directory: &Path, has_passwords: bool) -> Result<()> {
         let such_as = if self.missing_users.is_empty() { "" } else { ", such as " };
         ensure!(
             !self.has_lost_manifest,
@@ -159,9 +159,9 @@ impl Directory {
             self.missing_users.join(", ")
         );
         ensure!(
-            self.doubt_of_users != Some(NO_MANIFEST),
+            !has_passwords || self.doubt_of_users != Some(NO_MANIFEST),
             "{} has no {}, so users and revoked passwords may be missing from it. Copy that file in, or pass \
-             --allow-missing-users if the cluster had no users, as before cluster version 3",
+             --allow-missing-users if the backup is from before cluster version 3, which had none",
             directory.display(),
             manifest::NAME
         );

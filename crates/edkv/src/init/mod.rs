@@ -73,7 +73,7 @@ pub(crate) struct Args {
     allow_missing_shards: bool,
     // Off by default, so that a restore never drops a user's durable flag in silence. Turn it on if no backup of the
     // cluster has an intact manifest, and then set the users again. See journal/bugs/1223-damaged-users-verified.md.
-    /// Accept a backup without a manifest.json. The new cluster has only the built-in users
+    /// Accept a backup that has lost its manifest.json. The new cluster has only the built-in users
     #[arg(long, requires = "from")]
     allow_missing_users: bool,
     // Off by default. Keeps a way back to an older build. A lower version lacks the newer features. Set it if the nodes
@@ -118,7 +118,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             backup.check_whole(from)?;
         }
         if !args.allow_missing_users {
-            backup.check_has_users(from)?;
+            backup.check_has_users(from, credentials.password.is_some())?;
         }
     }
     if let Some(rule) = backup.as_ref().and_then(|backup| backup.rule.as_ref()) {

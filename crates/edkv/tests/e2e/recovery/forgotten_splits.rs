@@ -171,7 +171,7 @@ fn the_halves_that_a_returning_disk_sets_aside_are_a_backup_only_together() -> R
     files.insert(0, "new/shard-00001.backup".into());
     edkv(&cluster, &["backup", "--verify", &gather(&cluster, "half", &files[..2])?], "", 7)?;
     let restored = Cluster::start_uninitialized(single())?;
-    restored.init(&["--from", &gather(&cluster, "whole", &files)?, "--allow-missing-users"])?;
+    restored.init(&["--from", &gather(&cluster, "whole", &files)?])?;
     for key in &keys[..3] {
         assert_eq!(Router::new(&restored).call(&["GET", key])?, bulk("paid"));
     }

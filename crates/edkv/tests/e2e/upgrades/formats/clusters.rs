@@ -262,7 +262,7 @@ fn check_backup(name: &str) -> Result<()> {
     let cluster = Cluster::start_uninitialized(sample.options())?;
     // A copy through macOS leaves such a file beside each real one.
     fs::write(sample.folder.path().join("backup/._shard-00001.backup"), [0, 5, 22, 7])?;
-    super::restore(&cluster, &sample.folder.path().join("backup"), &[])?;
+    cluster.init(&[&format!("--from={}", sample.folder.path().join("backup").display())])?;
     sample.check_each_replica(&cluster, |_| Ok(()))
 }
 

@@ -146,17 +146,11 @@ fn a_data_directory_and_a_marker_of_each_version_are_read() -> Result<()> {
     Ok(())
 }
 
-/// A backup from before cluster version 3 has no manifest, and so needs the operator's word that it had no users.
-fn restore(cluster: &Cluster, backup: &Path, flags: &[&str]) -> Result<()> {
-    let word = if backup.join("manifest.json").exists() { &[][..] } else { &["--allow-missing-users"] };
-    cluster.init(&[&[&*format!("--from={}", backup.display())], word, flags].concat())
-}
-
 #[test]
 fn a_backup_of_each_version_is_restored() -> Result<()> {
     for version in versions() {
         let (cluster, backup) = (Cluster::start_uninitialized(options())?, samples(version).join("backup"));
-        restore(&cluster, &backup, &[&format!("--cluster-version={version}")])?;
+        cluster.init(&[&format!("--from={}", backup.display()), &format!("--cluster-version={version}")])?;
         check_keys(&cluster, version)?;
     }
     Ok(())
