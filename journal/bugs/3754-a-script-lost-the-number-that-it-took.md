@@ -1,6 +1,6 @@
 # A script lost the number that it took
 
-2027-01-10
+2027-01-10. The wait has since been [limited to 5 s](3921-a-script-outwaited-its-library.md).
 
 **Found by** [the fix for pops by other names](3625-a-pop-by-another-name-lost-its-job.md), which left it open. In a stall of 3 s, a durable script that deleted a key and returned its value as a number got `UNKNOWN`.
 

@@ -124,7 +124,9 @@ pub enum Withhold {
     Read,
     /// The request has made one.
     Write,
-    /// The same, and the caller knows that the reply has the only copy of what the write has removed.
+    /// The same, and a number in the reply may be what the write has removed. It may just as well be a count.
+    PerhapsPop,
+    /// A write, and the caller knows that the reply has the only copy of what the write has removed.
     Pop,
     /// The request's write is larger than the whole window, which bounds what a failure may erase.
     OversizedWrite,

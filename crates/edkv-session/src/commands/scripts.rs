@@ -11,7 +11,7 @@ use edkv_wire::resp::Writer;
 
 use super::data::{self, common_slot};
 use super::feed;
-use super::withheld::{is_pop, note_pop};
+use super::withheld::{is_pop, note_pop, note_possible_pop};
 use crate::dispatch::{Handler, Keys, route};
 use crate::forwarding::stand_in;
 use crate::push::publishing::{Drafts, with_drafts};
@@ -84,9 +84,9 @@ fn run_script<N: Node>(call: &mut Call<N>, form: Form, args: Args) -> Result {
     };
     if !call.ran.is_undone {
         call.pushes.outbox.drafts = host.drafts.take();
-        // A script may return what it has taken in any form. An id keeps a copy of the reply.
-        let has_no_id = call.routing.once.is_none();
-        note_pop(call, || has_no_id || host.has_popped.get());
+        note_pop(call, || host.has_popped.get());
+        // A script may return what it has taken in any form.
+        note_possible_pop(call, || true);
     }
     if call.routing.is_stand_in {
         if let Outcome::Failed(error) = std::mem::replace(&mut outcome, Outcome::Done) {

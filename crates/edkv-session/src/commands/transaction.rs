@@ -16,7 +16,7 @@ use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES};
 
 use super::data::{common_slot, cross_slot, slot_of, with_receipt, without_durable};
 use super::scripts::{self, Queued};
-use super::withheld::{Answer, conclude, is_pop, may_show_old_data, note_pop};
+use super::withheld::{Answer, conclude, is_pop, may_show_old_data, note_pop, note_possible_pop};
 use super::{marks, once};
 use crate::dispatch::{self, FirstKey, Handler, Keys, route};
 use crate::push::publishing::{is_publish, with_drafts};
@@ -442,9 +442,8 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
                 forwarding::stand_in::add_prelude(call, start);
             }
             let pops = |step: Step| matches!(step.action, Action::Run(command) if is_pop(command.spec.name));
-            let has_no_id = call.routing.once.is_none();
-            let takes = |step| pops(step) || (has_no_id && may_show_old_data(step));
-            note_pop(call, || scripts.have_popped() || steps.iter().any(takes));
+            note_pop(call, || scripts.have_popped() || steps.iter().any(pops));
+            note_possible_pop(call, || steps.iter().any(may_show_old_data));
             // A command without a key may have done anything, and a watched transaction must never be refused.
             let may_run_again = call.transaction.keyless == 0 && call.transaction.watches.is_empty();
             let answer = if may_run_again { Answer::From(start) } else { Answer::Final(start) };

@@ -80,13 +80,20 @@ fn may_be_only_copy(name: &str, reply: &[u8]) -> bool {
             return !matches!(name, "xadd" | "incrbyfloat" | "hincrbyfloat" | "zincrby" | "zadd");
         }
     }
-    returns_old_bits(name)
+    false
 }
 
 /// Call before a write is [concluded](conclude), with whether it `has_popped`.
 pub(super) fn note_pop<N: Node>(call: &mut Call<N>, has_popped: impl FnOnce() -> bool) {
-    if call.ran.withhold == Some(Withhold::Write) && has_popped() {
+    if matches!(call.ran.withhold, Some(Withhold::Write | Withhold::PerhapsPop)) && has_popped() {
         call.ran.withhold = Some(Withhold::Pop);
+    }
+}
+
+/// The same, with whether a number in its reply `may_be_old_data`. An id keeps a copy of the reply.
+pub(super) fn note_possible_pop<N: Node>(call: &mut Call<N>, may_be_old_data: impl FnOnce() -> bool) {
+    if call.ran.withhold == Some(Withhold::Write) && call.routing.once.is_none() && may_be_old_data() {
+        call.ran.withhold = Some(Withhold::PerhapsPop);
     }
 }
 
@@ -104,10 +111,11 @@ pub(super) fn conclude<N: Node>(call: &mut Call<N>, slot: u16, answer: Answer) -
 fn withhold<N: Node>(call: &mut Call<N>, slot: u16, receipt: Receipt, why: Withhold, answer: Answer) -> Result {
     let name = call.command_name();
     // An id keeps a copy of the reply.
-    let has_taken = why == Withhold::Write
+    let has_taken = matches!(why, Withhold::Write | Withhold::PerhapsPop)
         && call.routing.once.is_none()
         && matches!(answer, Answer::From(start) | Answer::Final(start) if may_be_only_copy(name, &call.out().as_bytes()[start..]));
     note_pop(call, || has_taken || is_pop(name));
+    note_possible_pop(call, || returns_old_bits(name));
     let must_wait = why != Withhold::Read
         || !call.pushes.outbox.drafts.is_empty()
         || call.replies.waiters().rev().any(|it| it.awaits_write_after(receipt));

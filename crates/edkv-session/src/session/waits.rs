@@ -75,13 +75,17 @@ enum End {
 
 /// Withholds the reply that begins at `reply_start` until `receipt` is durable.
 pub(crate) fn await_durable<N: Node>(call: &mut Call<N>, slot: u16, kind: Kind, receipt: Receipt, reply_start: usize) {
+    let (now, budget) = (call.now.time, call.budget());
     let (timeout, is_pop) = match call.ran.withhold {
         Some(Withhold::OversizedWrite) => (OVERSIZED_WRITE_TIMEOUT, false),
         // `UNKNOWN` would take the place of the job. Our own clients take a longer silence for a dead node.
         Some(Withhold::Pop) if call.routing.dialect != Dialect::Edkv => (POP_TIMEOUT, true),
+        // A library without a name may give up soon after the longest hold, and send the write again.
+        Some(Withhold::PerhapsPop) if call.routing.dialect != Dialect::Edkv => {
+            (DEFAULT_TIMEOUT.max(budget.held_until - now), false)
+        }
         _ => (DEFAULT_TIMEOUT, false),
     };
-    let (now, budget) = (call.now.time, call.budget());
     let waiter =
         Waiter::new(call, slot, kind, DurabilityQuery::Durable(receipt), budget.end_of_wait(now, now + timeout));
     let (wait, outlasts_stalls_until) =
