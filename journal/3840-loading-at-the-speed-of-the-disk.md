@@ -76,7 +76,7 @@ A slow disk is read even if the files are cached, which they seldom are, since t
 ## Tested
 
 The simulator's nodes now load most checkpoints while those are verified, and keep some of the log. Its disks make no direct reads, so `edkv-log` tests those on real files.
-A key that is left out of a base must still count as changed, or a deleted one would come back after the next increment. A mutant that forgets this outlived 75 s of `node` on busy cores, and was removed. Only the store's tests cover that rule.
+A key that is left out of a base must still count as changed, or a deleted one would come back after the next increment. A mutant that forgets this outlived 75 s of `node` on busy cores, and was removed. The store's tests cover that rule, and so does [one with a real node](3960-testing-the-quicker-start.md#a-key-that-is-left-out).
 
 ## What stands in the way
 
