@@ -11,7 +11,7 @@ use super::link::LinkId;
 use super::{Map, Router, WriteId};
 use crate::call::{Access, Call, Outcome, Request, Shape};
 use crate::connection::Greeting;
-use crate::{Options, Put, commands};
+use crate::{Error, Options, Put, commands};
 
 struct World {
     router: Router,
@@ -134,6 +134,31 @@ fn a_running_client_learns_of_new_patterns() {
     world.put("driver:17", false);
     world.run_all_but(uses_a_trip);
     assert_eq!(world.ran, [0, 1, 3]);
+}
+
+#[test]
+fn a_leader_that_withholds_replies_for_long_gets_no_more_durable_keys_and_is_left_for_its_successor() {
+    let mut world = World::new("trip:*");
+    world.put("trip:1", false);
+    // Each of these takes 40 ms.
+    (0..6).for_each(|_| world.run_all_but(uses_a_trip));
+    world.put("trip:2", false);
+    world.put("driver:17", false);
+    world.run_all_but(uses_a_trip);
+    assert_eq!(world.ran, [0, 3]);
+    assert!(world.outcomes[1].is_empty(), "the leader may only be slow");
+
+    world.router.map.learn_nodes(vec![NodeInfo {
+        id: "b".into(),
+        zone: "b".into(),
+        address: "b".into(),
+        replica: None,
+    }]);
+    let row = ShardInfo { epoch: 2, leader: Some("b".into()), ..world.router.map.shards().remove(0) };
+    world.router.learn_shards(vec![row], None, None, world.now);
+    world.run_all_but(|args| args.contains(&"trip:1".into()));
+    assert_eq!(world.ran, [0, 3, 2]);
+    assert!(matches!(world.outcomes[1].try_recv(), Ok(Err(Error::Unknown { .. }))));
 }
 
 /// A call, as far as its order goes.

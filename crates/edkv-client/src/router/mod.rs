@@ -311,6 +311,8 @@ impl Router {
         if link.tells_patterns && !link.due.is_empty() && self.durable_keys.take_turn_to_ask(now) {
             link.ask_patterns();
         }
+        // This silence makes no node suspect, which would hold up plain calls. But further writes would become unknown.
+        let is_stalled = link.kind == CallKind::Withheld && link.silence(now) > self.options.suspect_after;
         link.send_questions(outbox, now);
         while is_current
             && outbox.len() < BATCH_BYTES
@@ -324,7 +326,7 @@ impl Router {
             queue.fail_queued(|call| call.deadline <= now, None);
             queue.is_draining = queue.is_draining && link.is_near();
             // If the leader changed or fell silent since the queue became due, the next tick picks a new link.
-            let leads = self.map.trusted_leader(due.shard()) == Some(id.node);
+            let leads = !is_stalled && self.map.trusted_leader(due.shard()) == Some(id.node);
             while leads
                 && outbox.len() < BATCH_BYTES
                 && let Some(mut call) = queue.next_to_send()

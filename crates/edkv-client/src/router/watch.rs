@@ -119,10 +119,11 @@ impl Router {
     }
 
     /// Closes the link to a silent former leader, whose outstanding replies keep the queue from using the new leader.
+    /// A leader that is cut off from its followers is silent only where it withholds replies, and so is not suspect.
     fn give_up_deposed_leader(&mut self, queue: QueueId, now: Instant) {
         if let Some(link) = self.queues[queue].link()
-            && self.map.is_suspect(link.node)
-            && self.map.trusted_leader(queue.shard()).is_some()
+            && (self.map.is_suspect(link.node) || queue.kind() == CallKind::Withheld)
+            && self.map.trusted_leader(queue.shard()).is_some_and(|leader| leader != link.node)
             && self.silence(link, now) > DEPOSED_TIMEOUT_FACTOR * self.options.suspect_after
         {
             self.close(link, "the node fell silent, and another has taken over", now);
