@@ -23,6 +23,8 @@ mod lane_tests;
 mod lanes;
 mod link;
 mod map;
+#[cfg(test)]
+mod order_tests;
 mod pace;
 mod queue;
 mod revocations;
