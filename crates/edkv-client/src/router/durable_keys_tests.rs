@@ -17,6 +17,8 @@ struct World {
     router: Router,
     now: Instant,
     patterns: &'static str,
+    /// Whether the node turns new connections away.
+    is_full: bool,
     /// The requests that each link has sent, and that the node has yet to run.
     links: BTreeMap<LinkId, VecDeque<Vec<String>>>,
     /// The values of the calls that have run, in order.
@@ -31,8 +33,8 @@ impl World {
         let (leader, replicas) = (Some("a".into()), vec!["a".into()]);
         let shard = ShardInfo { shard: 0, slots: 0..=16_383, epoch: 1, leader, home_zone: "a".into(), replicas };
         let router = Router::new(Map::new(vec![node], vec![shard]).unwrap(), Options::default(), 1);
-        let (links, ran, outcomes) = Default::default();
-        let mut world = Self { router, now: Instant::now(), patterns, links, ran, outcomes };
+        let (is_full, links, ran, outcomes) = Default::default();
+        let mut world = Self { router, now: Instant::now(), patterns, is_full, links, ran, outcomes };
         world.put("first", false);
         world.run_all_but(|_| false);
         world
@@ -57,6 +59,10 @@ impl World {
         self.now += Duration::from_millis(2);
         self.router.tick(self.now);
         for dial in self.router.take_dials() {
+            if self.is_full {
+                self.router.close(dial.link, "ERR max number of clients reached", self.now);
+                continue;
+            }
             let patterns = Some(self.patterns.to_owned());
             let greeting =
                 Greeting { cluster_ids: Vec::new(), ticket: None, deadline: None, keeps_ids: false, patterns };
@@ -159,6 +165,24 @@ fn a_leader_that_withholds_replies_for_long_gets_no_more_durable_keys_and_is_lef
     world.run_all_but(|args| args.contains(&"trip:1".into()));
     assert_eq!(world.ran, [0, 3, 2]);
     assert!(matches!(world.outcomes[1].try_recv(), Ok(Err(Error::Unknown { .. }))));
+}
+
+#[test]
+fn durable_keys_share_the_open_link_only_while_the_node_has_no_room_for_another() {
+    let mut world = World::new("trip:*");
+    world.is_full = true;
+    world.put("trip:1", false);
+    world.send();
+    assert!(world.router.map.trusted_leader(0).is_some(), "the node is suspect");
+    world.run_all_but(|_| false);
+    assert_eq!(world.ran, [0, 1]);
+
+    (world.is_full, world.now) = (false, world.now + Duration::from_secs(1));
+    world.run_all_but(|_| false);
+    world.put("trip:2", false);
+    world.put("driver:17", false);
+    world.run_all_but(uses_a_trip);
+    assert_eq!(world.ran, [0, 1, 3]);
 }
 
 /// A call, as far as its order goes.

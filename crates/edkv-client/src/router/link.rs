@@ -97,6 +97,8 @@ pub(super) struct Link {
     pub(super) kind: CallKind,
     /// Zero, unless this is a further immediate link to its node.
     lane: usize,
+    /// Set while this immediate link [stands in](super::stand_in) for the one for durable keys: when to dial that again.
+    pub(super) stands_in_until: Option<Instant>,
     /// The calls sent since the lanes were last reviewed.
     calls: u64,
     pub(super) greeted: bool,
@@ -451,7 +453,7 @@ impl Links {
     }
 
     /// The most suitable open link, if any is suitable.
-    fn best(&self, node: NodeId, kind: CallKind) -> Option<LinkId> {
+    pub(super) fn best(&self, node: NodeId, kind: CallKind) -> Option<LinkId> {
         let of_node = self.ids.range(LinkId { node, serial: 0, place: 0 }..).take_while(|id| id.node == node);
         let of_node = of_node.map(|id| (id, &self.links[id.place].1));
         let mut of_kind = of_node.filter(|(_, link)| link.kind == kind && link.lane == 0);
@@ -483,6 +485,7 @@ impl Links {
         let link = Link {
             kind,
             lane: 0,
+            stands_in_until: None,
             calls: 0,
             greeted: false,
             cluster_id: None,

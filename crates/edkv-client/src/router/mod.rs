@@ -29,6 +29,7 @@ mod pace;
 mod queue;
 mod revocations;
 mod sampling;
+mod stand_in;
 mod ticks;
 mod watch;
 mod weight;
@@ -235,14 +236,18 @@ impl Router {
     fn make_due(&mut self, id: QueueId, now: Instant) {
         Self::release(&mut self.queues, id);
         let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| self.queues[id].can_send()) else { return };
-        let lane = self.lane_link(id.shard(), leader).filter(|_| id.kind() == CallKind::Immediate);
+        let preferred = match id.kind() {
+            CallKind::Immediate => self.lane_link(id.shard(), leader),
+            CallKind::Withheld => self.withheld_link(leader),
+            CallKind::Waiting => None,
+        };
         let queue = &mut self.queues[id];
         let link = match queue.link() {
             Some(link) if link.node == leader && queue.due => return self.links.wake_if_batch_due(link, now),
-            Some(link) if link.node == leader && lane.is_none_or(|lane| lane == link) => link,
+            Some(link) if link.node == leader && preferred.is_none_or(|it| it == link) => link,
             // Wait for the old link's replies, or its calls could run, or be resent, behind later calls.
             Some(_) if queue.in_flight() > 0 => return,
-            _ => lane.unwrap_or_else(|| self.links.choose(leader, self.map.address(leader), id.kind(), now)),
+            _ => preferred.unwrap_or_else(|| self.links.choose(leader, self.map.address(leader), id.kind(), now)),
         };
         queue.fall_due(link);
         self.links.add_due(link, id, now);
@@ -520,6 +525,7 @@ impl Router {
 
     /// Closes a link that has failed or timed out.
     pub(crate) fn close(&mut self, id: LinkId, why: &str, now: Instant) {
+        self.stand_in_for(id, now);
         self.abandon(id, &Cause::Disconnected(why.to_owned()));
         self.dispatch_all(now);
     }
@@ -527,7 +533,8 @@ impl Router {
     fn abandon(&mut self, id: LinkId, cause: &Cause) {
         let Some(link) = self.links.remove(id) else { return };
         // A link that once worked is redialled by the next call. After a failed dial, only refreshes dial the node.
-        if !link.greeted && !link.is_optional() {
+        let has_stand_in = link.kind == CallKind::Withheld && self.stand_in(id.node).is_some();
+        if !link.greeted && !link.is_optional() && !has_stand_in {
             self.map.note_failed_dial(id.node, cause);
         }
         let has_writes = link.awaited.iter().any(|(it, _)| matches!(it, Awaited::Call(call) if call.writes()));

@@ -72,6 +72,10 @@ impl World {
         self.router.retry(self.now);
         self.router.tick(self.now);
         for dial in self.router.take_dials() {
+            if self.random.u8(..4) == 0 {
+                self.router.close(dial.link, "ERR max number of clients reached", self.now);
+                continue;
+            }
             let ticket = Some(Ticket { issuer: "n".into(), name: format!("{:?}", dial.link) });
             let patterns = Some(self.patterns.to_owned());
             let greeting = Greeting { cluster_ids: Vec::new(), ticket, deadline: None, keeps_ids: false, patterns };

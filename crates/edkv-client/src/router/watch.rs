@@ -61,6 +61,7 @@ impl Router {
         }
         for link in self.links.ids() {
             self.watch_link(link, now);
+            self.review_stand_in(link, now);
         }
         for &id in &queues {
             self.give_up_deposed_leader(id, now);
