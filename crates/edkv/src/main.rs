@@ -187,6 +187,10 @@ fn run() -> anyhow::Result<ExitCode> {
     if let Ok(newest) = std::env::var(edkv_lab::PRETEND_VARIABLE) {
         edkv_wire::Versions::pretend(newest.parse()?);
     }
+    #[cfg(feature = "testing")]
+    if std::env::var_os(edkv_lab::LANES_VARIABLE).is_some() {
+        edkv_server::force_lanes();
+    }
     edkv_server::set_commit(COMMIT);
     let cli = Cli::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() {

@@ -45,7 +45,7 @@ pub use connection::Connection;
 pub use impairment::Impairment;
 pub use network::{Congestion, LinkLimit, Network};
 pub use node::{Build, DiskFile, Flushes, Metrics, Node, Slowness, State, Usage};
-pub use options::{Options, PRETEND_VARIABLE, Previous, Rtt, Threads};
+pub use options::{LANES_VARIABLE, Options, PRETEND_VARIABLE, Previous, Rtt, Threads};
 pub use regions::Wan;
 pub use relay::{Relay, Route, serve_relay};
 pub use secrets::{Authority, Issued, Secrets};

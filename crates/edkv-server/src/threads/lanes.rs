@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+#[cfg(feature = "test-hooks")]
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -27,6 +29,15 @@ const UNEVEN: f32 = 1.05;
 const TOO_UNEVEN: f32 = 1.2;
 /// A shard with under this share of the load has no lane.
 const LEAST_SHARE: f32 = 0.0005;
+
+#[cfg(feature = "test-hooks")]
+static ARE_FORCED: AtomicBool = AtomicBool::new(false);
+
+/// Makes this process's node keep two loops for clients, and give them lanes however few commands they run.
+#[cfg(feature = "test-hooks")]
+pub fn force_lanes() {
+    ARE_FORCED.store(true, Relaxed);
+}
 
 #[derive(Default)]
 pub(crate) struct Lanes {
@@ -56,6 +67,11 @@ struct Share {
 }
 
 impl Lanes {
+    #[cfg(feature = "test-hooks")]
+    pub(crate) fn are_forced() -> bool {
+        ARE_FORCED.load(Relaxed)
+    }
+
     pub(crate) fn of(&self, shard: u32) -> Option<usize> {
         self.shown.get(shard)?.load(Relaxed).checked_sub(1)
     }
@@ -101,6 +117,8 @@ impl Division {
         let rate = std::mem::take(&mut self.commands) / span.as_secs_f32();
         let lanes = if std::mem::replace(&mut self.loops, loops) == loops { loops } else { self.lanes };
         let least = if self.lanes > 0 { COMMANDS_OF_A_LOOP.start } else { COMMANDS_OF_A_LOOP.end };
+        #[cfg(feature = "test-hooks")]
+        let least = if Lanes::are_forced() { 0.0 } else { least };
         let lanes = if lanes > 1 && rate >= least * lanes as f32 { lanes } else { 0 };
         if std::mem::replace(&mut self.lanes, lanes) != lanes {
             self.shards.values_mut().for_each(|share| share.lane = None);

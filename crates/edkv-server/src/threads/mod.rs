@@ -14,6 +14,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
 pub(crate) use self::lanes::Lanes;
+#[cfg(feature = "test-hooks")]
+pub use self::lanes::force_lanes;
 pub(crate) use self::loads::{
     ClientTime, Loads, count_as_replication, count_lock_wait, count_spare_time, is_saturated,
 };

@@ -2,6 +2,7 @@
 
 mod abandoned_writes;
 pub(crate) mod feed_reader;
+mod lanes;
 pub(crate) mod python;
 pub(crate) mod rust;
 mod unreachable_nodes;
