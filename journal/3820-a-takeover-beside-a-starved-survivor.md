@@ -67,6 +67,27 @@ It stays because of the twelve servers, where a needed shard gained 200 to 300 e
 
 None of this was run on separate machines.
 
+## Beside the bound on a lifted limit
+
+Together with [that bound](bugs/3861-a-lifted-limit-admitted-a-whole-backlog.md), `shards_that_cannot_commit_send_their_lagging_voter_whole_batches` failed: the other shards paused for 227 ms.
+
+Once a window is full, writers are paced to the survivor. If it has no limit of its own, it may have one and a half times the quorum's limit in flight. With a lifted limit that was 2 MB, so the whole lag left at once.
+The bound cut the limit to the recent commits of a shard that could not commit, 25 to 60 kB. Only the floor of 256 KiB was left, and a lag of 1.6 MB took seven round trips.
+So the figure of 107 ms owed something to both: the floor before writers wait, and the share after that.
+
+The bound is meant for writers, and now holds for them alone. A paced follower's share comes from the lifted limit again. The exception for shards that send a snapshot had the same cause, and is gone.
+
+| Design | The other shards' longest outage in ms, with seeds 0 to 3 | The lost shards', with seed 0 |
+|---|---|---|
+| With the bound | 226 (seed 0 only) | 497 |
+| With the bound, and pacing to silent followers as it once was | 234 (seed 0 only) | 532 |
+| With the bound, and no floor of 256 KiB | 304 (seed 0 only) | 1,361 |
+| No bound on a lifted limit | 108, 120, 174, 106 | 470 |
+| No bound while the shard lacks a quorum | 113, 120, 124, 108 | 452 |
+| **The bound holds for writers, and not for shares** | 114, 111, 111, 181 | 471 |
+
+The fifth row has the best worst case. It lost because it is one more exception, and it lets writers add most where nothing commits. The test uses seeds 0 and 1, and its 150 ms do not hold for every seed.
+
 ## What was not built, and what lost
 
 | Option | Verdict |

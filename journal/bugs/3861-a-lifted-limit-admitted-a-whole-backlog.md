@@ -15,4 +15,5 @@ The trace shows the tails. That the limit had been lifted follows from reading t
 
 In an overload, the bound holds with or without a limit. `a_follower_catches_up_although_writers_could_fill_its_link` failed before the fix, and is unchanged.
 
-The first fix also bounded a shard that was sending a snapshot. The snapshot's window is a share of the same limit, so `a_slow_follower_catches_up_while_its_leader_is_short_of_memory` then failed. Such a shard is now left as it was.
+The first fix also bounded a shard that was sending a snapshot. The snapshot's window is a share of the same limit, so `a_slow_follower_catches_up_while_its_leader_is_short_of_memory` then failed. [A takeover slowed down](../3820-a-takeover-beside-a-starved-survivor.md#beside-the-bound-on-a-lifted-limit) for the same reason.
+So the bound now holds for writers alone, and a follower's share comes from the lifted limit.

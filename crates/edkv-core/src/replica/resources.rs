@@ -271,7 +271,7 @@ impl Shard {
 
     /// See [`Recipient::paced_share`].
     pub(super) fn paced_share(&self, now: Now, id: NodeId, flow: &Flow) -> u64 {
-        let limit = self.leading.as_ref().and_then(|it| it.throttle.limit());
+        let limit = self.leading.as_ref().and_then(|it| it.sender.limit_of_shares());
         self.replica.followers().find(|it| it.id == id).map_or(0, |it| self.recipient(now, it).paced_share(limit, flow))
     }
 
