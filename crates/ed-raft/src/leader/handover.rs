@@ -170,7 +170,9 @@ impl Leader {
     pub(crate) fn is_quorum_leaving(&self, core: &RaftCore, now: Time) -> bool {
         let mut checks = self.followers.values().filter_map(|it| it.disk_check);
         let is_own_disk_hung = checks.any(|check| check.has_leader_failed(core, now));
-        let mut retirements = self.followers.values().filter_map(|it| it.retiring_since);
+        // A follower that has stopped still has the phase that it last reported.
+        let present = self.followers.values().filter(|it| it.silence(now, self.elected_at) < core.config.lease);
+        let mut retirements = present.filter_map(|it| it.retiring_since);
         let has_waited = retirements.any(|since| now - since >= core.config.lease * LEASES_TO_JOIN_A_MAJORITY);
         let may_count = |voter: &Member, disk_state: Option<DiskState>| {
             !has_waited || disk_state.is_some_and(|it| voter.counts_with(it))
