@@ -47,6 +47,8 @@ Such a voter is still worth having: once commits wait for it, it catches up. Hen
 **The tests** are in `crates/edkv-core/tests/replica/busy.rs`, and `a_shard_is_whole_only_once_each_of_its_replicas_votes`.
 
 **The cost.** A follower may now stop, and a voter may be replaced, while the remaining majority is up to a lease behind. Commits then wait that long once.
+A voter that has been taken back while it lags is also needed after another's reboot. With flushes of 100 ms on its disk alone and 16 MB a second, a reboot stopped syncs for 4 s on real nodes, against 0.2 to 0.4 s while it stayed written off.
+A slow voter that was never written off has always cost that much. In return, the leader's death stopped the shard for 3 s, and not for good.
 
 The main job was timed with this fix and those of pages 3720 and 3722 to 3724 together: `edkv bench --start --duration 6s --warm-up 2s`, on 16 cores of a shared machine, with data in memory and almost no stolen time. The builds took turns.
 
