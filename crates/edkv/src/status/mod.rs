@@ -3,6 +3,7 @@
 mod brief;
 mod memory;
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use edkv_client::ShardInfo;
@@ -15,7 +16,7 @@ use self::memory::MemoryUse;
 use crate::cluster_status::{ClusterStatus, Node};
 use crate::remote::{Exit, Remote, Report, line};
 use crate::standby::Roles;
-use crate::text::{key_count, table};
+use crate::text::{gather, key_count, table};
 use crate::upgrade::Upgrade;
 
 #[derive(clap::Args)]
@@ -50,8 +51,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (nodes, cluster, unserved) = (&cluster_status.nodes, cluster_status.cluster(), cluster_status.unlisted_child());
         let roles = Roles::of(&cluster_status, client.shard_count());
         let archives = crate::archive::Archives::of(&cluster_status, client.shard_count());
-        let problems = Vec::from_iter(unserved.iter().cloned().chain(archives.problem()).chain(roles.problem()).chain(roles.problems_of_copies()).chain(cluster_status.problems()));
         let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &cluster_status)).collect();
+        let problems = Vec::from_iter(unserved.iter().cloned().chain(archives.problem()).chain(roles.problem()).chain(roles.problems_of_copies()).chain(cluster_status.problems()).chain(missing_votes(&shards, nodes)));
         let serving = shards.iter().filter(|shard| shard.leader.is_some()).count();
         let ready = nodes.iter().filter(|node| node.is_ready() && node.error.is_none()).count();
         let pending = cluster_status.pending_recoveries();
@@ -97,9 +98,23 @@ impl Shard {
     /// of a move to it still reports ready, and so does a learner.
     fn is_whole(&self, cluster_status: &ClusterStatus) -> bool {
         let holds = |id: &String| cluster_status.replicas(self.shard).any(|replica| replica.node.id == *id);
-        let votes = |id| self.state.as_ref().is_some_and(|it| it.voters.contains(id) && !it.set_aside.contains(id));
-        self.replicas.iter().all(|id| holds(id) && votes(id))
+        self.replicas.iter().all(|id| holds(id) && !self.lacks_vote_of(id)) && self.state.is_some()
     }
+
+    /// Whether the leader counts node `id` in no majority.
+    fn lacks_vote_of(&self, id: &String) -> bool {
+        self.state.as_ref().is_some_and(|it| !it.voters.contains(id) || it.set_aside.contains(id))
+    }
+}
+
+/// The replicas without a vote on nodes that are ready, and so report no problem of their own.
+fn missing_votes(shards: &[Shard], nodes: &[Node]) -> Vec<String> {
+    let ready = BTreeSet::from_iter(nodes.iter().filter(|node| node.is_ready()).map(|node| &node.info.id));
+    let replicas = shards.iter().flat_map(|shard| shard.replicas.iter().map(move |id| (shard, id)));
+    let remarks = replicas.filter(|(shard, id)| ready.contains(id) && shard.lacks_vote_of(id)).map(|(shard, id)| {
+        (shard.shard, format!("{id} has no vote yet. If this lasts, check that its disk keeps up with the writes."))
+    });
+    gather(remarks).map(|remark| format!("In {remark}")).collect()
 }
 
 fn describe(ShardInfo { shard, home_zone, replicas, .. }: ShardInfo, cluster_status: &ClusterStatus) -> Shard {
@@ -149,7 +164,7 @@ mod tests {
     #[test]
     fn a_shard_is_whole_only_once_each_of_its_replicas_votes() {
         let names = |ids: &[&str]| Vec::from_iter(ids.iter().map(|&id| id.to_owned()));
-        let is_whole = |voters, set_aside| {
+        let judge = |voters, set_aside| {
             let node = |id: &str| {
                 let (voters, set_aside) = (names(voters), names(set_aside));
                 let replicas = vec![ReplicaStatus { serving: id == "a0", voters, set_aside, ..Default::default() }];
@@ -161,10 +176,12 @@ mod tests {
             let status = ClusterStatus::of(holders.map(node).into(), 1, None);
             let info =
                 ShardInfo { shard: 0, slots: 0..=16_383, epoch: 1, leader: None, home_zone, replicas: names(&holders) };
-            describe(info, &status).is_whole(&status)
+            let shard = describe(info, &status);
+            (shard.is_whole(&status), missing_votes(&[shard], &status.nodes))
         };
-        assert!(is_whole(&["a0", "b0", "c1"], &[]));
-        assert!(!is_whole(&["a0", "b0", "c0"], &[]), "c1 is a learner");
-        assert!(!is_whole(&["a0", "b0", "c1"], &["c1"]));
+        let problem = "In shard 0: c1 has no vote yet. If this lasts, check that its disk keeps up with the writes.";
+        assert_eq!(judge(&["a0", "b0", "c1"], &[]), (true, vec![]));
+        assert_eq!(judge(&["a0", "b0", "c0"], &[]), (false, vec![problem.into()]), "c1 is a learner");
+        assert_eq!(judge(&["a0", "b0", "c1"], &["c1"]), (false, vec![problem.into()]));
     }
 }
