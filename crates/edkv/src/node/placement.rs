@@ -6,7 +6,7 @@ use std::io;
 use std::time::Duration;
 
 use edkv_client::{Client, Connection, Error, NodeInfo, ShardInfo};
-use edkv_cluster::{AdminOp, Node, NodeEntry, Placement};
+use edkv_cluster::{AdminOp, ClusterId, Node, NodeEntry, Placement};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, META_GROUP};
 use futures_util::future::join_all;
@@ -68,10 +68,25 @@ impl PlacementClient {
     }
 
     async fn connection_to(&self, address: &str) -> io::Result<Connection> {
-        let Some(first_id) = self.first_id else { return self.client.connection_to(address).await };
         let mut node = self.client.connection_to_any_cluster(address).await?;
-        let is_ours = node.cluster_id().await? == Some(first_id);
+        let is_ours = self.is_ours(&mut node).await?;
         is_ours.then_some(node).ok_or_else(|| io::Error::other("the node is of another cluster"))
+    }
+
+    /// A primary may be deposed at any moment, and then stops showing the id that the client has taken. Its nodes still count,
+    /// unless the operator has named that id. One that has never had the id does not, since it may have missed a recovery.
+    async fn is_ours(&self, node: &mut Connection) -> io::Result<bool> {
+        if self.first_id.is_some() {
+            return Ok(node.cluster_id().await? == self.first_id);
+        }
+        let Some(taken) = self.client.cluster_id() else { return Ok(true) };
+        let is_taken = |id: ClusterId| id.to_string() == taken;
+        if node.cluster_ids().await?.into_iter().map(ClusterId).any(is_taken) {
+            return Ok(true);
+        }
+        Ok(self.client.named_cluster_id().is_none()
+            && node.cluster_id().await? == self.client.seed_cluster_id()
+            && replaced_ids(&read_placement(node).await?).any(is_taken))
     }
 
     /// Sends `op` to the meta group's leader repeatedly, until the operation is durable. It takes effect at most once.
@@ -240,6 +255,13 @@ impl PlacementClient {
     ) -> io::Result<T> {
         timeout(NODE_TIMEOUT, async { question(&mut self.connection_to(address).await?).await }).await?
     }
+}
+
+/// The ids that the cluster showed to its clients before a change of role.
+fn replaced_ids(placement: &Placement) -> impl Iterator<Item = ClusterId> {
+    let reigns = placement.settings.regions.ancestry().iter().map(|id| ClusterId(id.0.get()));
+    let shown = placement.ids_for_clients();
+    placement.all_ids().into_iter().chain(reigns).filter(move |id| !shown.contains(id))
 }
 
 async fn read_placement(node: &mut Connection) -> io::Result<Placement> {
