@@ -2,6 +2,7 @@
 
 mod copying;
 mod last_writes;
+mod overtaken;
 mod promoting;
 mod refusals;
 mod remote;
