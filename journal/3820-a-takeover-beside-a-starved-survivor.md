@@ -2,6 +2,9 @@
 
 2027-01-10
 
+**The fourth change was taken out again,** and is kept as [a patch](attempts/3820-no-reprieve-after-a-lone-silence.patch). With it, a stall of all replicas that begins 160 to 200 ms into a leader's own silence
+could lose a tail that the reprieve keeps. The runs on real processes below still had it. [3980](3980-the-work-on-speed-measured.md) has the figures without it, on separate machines.
+
 ## The problem
 
 A dead zone's last shard should serve again within 0.45 s. On twelve servers, every shard with two sound survivors did, in 0.24 to 0.32 s.

@@ -2,6 +2,8 @@
 
 2027-01-10
 
+[3980](3980-the-work-on-speed-measured.md) has the result on separate machines, and what going home in turn costs `edkv home`.
+
 ## The problem
 
 When a node returned at the peak, the other shards' put p99 was 59 to 142 ms in the worst second, and nobody had traced that. On twelve servers, the node led again 8 to 10 s after it had loaded, and sometimes over 25.

@@ -438,6 +438,8 @@ These four are running records, and are long.
 - 3882 [Syncs beyond capacity](3882-syncs-beyond-capacity.md)
 - 3900 [Cheaper moves](3900-cheaper-moves.md)
 - 3901 [What is left of the million's cycles](3901-what-is-left-of-the-million.md)
+- 3930 [Testing lanes](3930-testing-lanes.md)
+- 3960 [Testing the quicker start](3960-testing-the-quicker-start.md)
 
 ## Bugs
 

@@ -190,8 +190,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3755 [A slow upload renewed a pipeline's budget](3755-a-slow-upload-renewed-a-pipelines-budget.md)
 - 3756 [The Rust client took any shard's receipt](3756-the-rust-client-took-any-shards-receipt.md)
 - 3757 [Half a shard passed for a whole one](3757-half-a-shard-passed-for-a-whole-one.md)
-- 3758 [A restore dropped users with a warning](3758-a-restore-dropped-users-with-a-warning.md)
 - 3759 [A replaced import can still write](3759-a-replaced-import-can-still-write.md)
+- 3920 [Old backups were refused](3920-old-backups-were-refused.md)
+- 3921 [A script outwaited its library](3921-a-script-outwaited-its-library.md)
 
 ## Hangs, and shards that stopped
 
@@ -293,6 +294,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3861 [A lifted limit admitted a whole backlog](3861-a-lifted-limit-admitted-a-whole-backlog.md)
 - 3862 [A rebooted node heard nothing for a second](3862-a-rebooted-node-heard-nothing-for-a-second.md)
 - 3863 [Unverified replicas kept a node from leading](3863-unverified-replicas-kept-a-node-from-leading.md)
+- 3940 [An earlier stop used up a later one's wait](3940-an-earlier-stop-used-up-a-later-ones-wait.md)
+- 3941 [The status said degraded, and gave no reason](3941-degraded-with-no-reason.md)
+- 3970 [A command lost its cluster when that was deposed](3970-a-command-lost-its-cluster-when-that-was-deposed.md)
 
 ## The clients and the import
 
@@ -452,6 +456,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2315 [Two nodes without a record of the import](2315-two-nodes-without-a-record.md)
 - 2317 [An import's probes misjudged two users](2317-an-imports-probes-misjudged-two-users.md)
 - 3723 [Plain puts waited behind durable keys](3723-plain-puts-waited-behind-durable-keys.md)
+- 3930 [Durable keys waited for a leader that was cut off](3930-durable-keys-waited-for-a-leader-that-was-cut-off.md)
+- 3931 [Durable keys failed on a node at `maxclients`](3931-durable-keys-failed-on-a-full-node.md)
 
 ## Security
 
