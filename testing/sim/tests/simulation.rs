@@ -419,3 +419,8 @@ fn floods_of_large_values_leave_memory_for_a_third_shards() {
 fn a_shard_of_which_only_one_half_is_left_is_recovered_once_the_operator_chooses() {
     pass(Target::Splits, 9_000_120, 1);
 }
+
+#[test]
+fn a_follower_that_reports_from_behind_a_queue_could_take_over() {
+    pass(Target::FeedKeys, 29, 1);
+}

@@ -156,9 +156,9 @@ impl Leader {
     fn sum_up(&self, core: &RaftCore, now: Time) -> Followers {
         let lease = core.config.lease;
         // Behind a long queue, a follower answers only old rounds, or none. It still says that it waits.
-        // That is enough once its links have passed, or if the leader has no tail to lose.
+        // That is enough once it has reported or its links have passed, or if the leader has no tail to lose.
         let is_enough = self.health.is_outdone(now) || core.log.is_all_committed();
-        let is_waiting = |it: &Progress| is_enough && now < it.waits_until + lease;
+        let is_waiting = |it: &Progress| (is_enough || it.reports.latest.is_some()) && now < it.waits_until + lease;
         let is_able = |it: &Progress| {
             (it.heard().is_some_and(|round| now - round.sent < lease * LEASES_OF_SILENCE) || is_waiting(it))
                 && matches!(it.phase, Phase::Running | Phase::Probation)
