@@ -440,6 +440,7 @@ These four are running records, and are long.
 - 3901 [What is left of the million's cycles](3901-what-is-left-of-the-million.md)
 - 3930 [Testing lanes](3930-testing-lanes.md)
 - 3960 [Testing the quicker start](3960-testing-the-quicker-start.md)
+- 3980 [The work on speed, measured](3980-the-work-on-speed-measured.md)
 
 ## Bugs
 

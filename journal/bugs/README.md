@@ -297,6 +297,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 3940 [An earlier stop used up a later one's wait](3940-an-earlier-stop-used-up-a-later-ones-wait.md)
 - 3941 [The status said degraded, and gave no reason](3941-degraded-with-no-reason.md)
 - 3970 [A command lost its cluster when that was deposed](3970-a-command-lost-its-cluster-when-that-was-deposed.md)
+- 3980 [A follower that reported passed for silent](3980-a-follower-that-reported-passed-for-silent.md)
 
 ## The clients and the import
 
