@@ -13,3 +13,6 @@ So the leader kept the lead through a pause of 13 leases, and then took five mor
 A first attempt counted the writers' earlier wait towards the limit for narrow links. It changed nothing, since the clock of that limit was the one that stood still.
 
 **The test** is that seed, in `a_follower_that_reports_from_behind_a_queue_could_take_over`.
+
+**The cost.** The deadline now runs where it stood still, so a leader whose bytes have stopped can resign, and lose its tail, where it used to keep its shard waiting.
+Independent testing ran 3,500 new seeds of five targets with and without the fix. Four targets lost the same puts. `long-faults` lost 669 against 666, with three more cut epochs, which were not traced. On real nodes, an overload on narrow links caused no election.
